@@ -100,7 +100,7 @@ class DeploymentTest {
                 cluster.call(
                     Principal.Role.ADMIN,
                     new NodeMessages.RegisterNode(
-                        cluster.specs.get(3), DiskIdentity.EMPTY, List.of(), List.of(), 1, 0)))
+                        cluster.specs.get(3), DiskIdentity.EMPTY, List.of(), List.of(), 0, 1, 0)))
         .hasMessageContaining("the role ADMIN may not call RegisterNode");
   }
 
@@ -114,7 +114,7 @@ class DeploymentTest {
     cluster.call(
         Principal.Role.NODE,
         new NodeMessages.RegisterNode(
-            cluster.specs.get(4), DiskIdentity.EMPTY, List.of(), List.of(), first, 0));
+            cluster.specs.get(4), DiskIdentity.EMPTY, List.of(), List.of(), 0, first, 0));
     assertThat(cluster.getMetadata().getNode(4).incarnation())
         .isEqualTo(cluster.simulation.getNode(4).getContext().incarnation());
   }
@@ -132,7 +132,8 @@ class DeploymentTest {
     NodeMessages.Registration registration =
         cluster.call(
             Principal.Role.NODE,
-            new NodeMessages.RegisterNode(cluster.specs.get(1), disk, List.of(), List.of(), 1, 0));
+            new NodeMessages.RegisterNode(
+                cluster.specs.get(1), disk, List.of(), List.of(), 0, 1, 0));
 
     assertThat(registration.refusal()).isNull();
   }

@@ -80,6 +80,7 @@ final class SimulatedControlPlane {
   /** By node id, a declaration with which the node starts only its agent. */
   final Map<Integer, NodeSpec> changedSpecs = new TreeMap<>();
 
+  final Map<Integer, Long> heapBytesByNodeId = new TreeMap<>();
   final Map<Integer, NodeAgent> agents = new TreeMap<>();
   final Map<Integer, IngestRole> ingestRoles = new TreeMap<>();
   final AdminClient admin;
@@ -250,7 +251,13 @@ final class SimulatedControlPlane {
       return;
     }
     ScriptedLoadLoop loop = new ScriptedLoadLoop(context.loop());
-    NodeAgent agent = new NodeAgent(loop.replaceLoop(context), CONTROLLER_IDS);
+    NodeAgent agent =
+        new NodeAgent(
+            loop.replaceLoop(context),
+            CONTROLLER_IDS,
+            List.of(),
+            List.of(),
+            heapBytesByNodeId.getOrDefault(nodeId, 0L));
     agents.put(nodeId, agent);
     Set<NodeRole> roles = context.node().roles();
     if (roles.contains(NodeRole.CONTROLLER)) {

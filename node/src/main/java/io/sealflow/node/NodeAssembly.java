@@ -105,7 +105,8 @@ public final class NodeAssembly {
             context,
             controllerIds,
             hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of(),
-            journal == null ? List.of() : getOutputEnds(journal));
+            journal == null ? List.of() : getOutputEnds(journal),
+            Runtime.getRuntime().maxMemory());
     agent.setRepairCheck(this::isRepairing);
     startDataRoles();
     startBarrierReporter();

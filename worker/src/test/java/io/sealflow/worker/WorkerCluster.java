@@ -294,7 +294,7 @@ final class WorkerCluster {
   }
 
   private void addNode(int id, NodeRole role, Consumer<NodeContext> boot) {
-    control.putRecord(new NodeRecord(Simulation.createNodeSpec(id, role), 1, true, false));
+    control.putRecord(new NodeRecord(Simulation.createNodeSpec(id, role), 1, true, false, 0));
     simulation.addNode(id, role, boot);
   }
 

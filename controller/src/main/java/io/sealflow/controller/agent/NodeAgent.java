@@ -70,18 +70,21 @@ public final class NodeAgent {
   private BooleanSupplier isRepairing = () -> !isReady();
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
-    this(context, controllerIds, List.of(), List.of());
+    this(context, controllerIds, List.of(), List.of(), 0);
   }
 
   /**
    * Registers a disk whose shards have {@code dependencies}, and whose journal has {@code
    * outputEnds}.
+   *
+   * @param maxHeapBytes the heap size of this process, or 0 if it is unknown
    */
   public NodeAgent(
       NodeContext context,
       List<Integer> controllerIds,
       List<LogDependency> dependencies,
-      List<LogPosition> outputEnds) {
+      List<LogPosition> outputEnds,
+      long maxHeapBytes) {
     this.context = context;
     EventLoop loop = context.loop();
     Network network = context.network();
@@ -106,7 +109,13 @@ public final class NodeAgent {
     context.metrics().addCollector(this::collectMetrics);
     registrar =
         new NodeRegistrar(
-            context, controllers, identityStore, dependencies, outputEnds, this::startReporting);
+            context,
+            controllers,
+            identityStore,
+            dependencies,
+            outputEnds,
+            maxHeapBytes,
+            this::startReporting);
     network.setHandler(MetadataMessages.HistoryMismatch.class, (_, _) -> registrar.verifyDisk());
     registrar.registerNode(0);
   }

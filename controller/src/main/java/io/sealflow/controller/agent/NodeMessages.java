@@ -31,6 +31,7 @@ public final class NodeMessages implements MessageCatalog {
       DiskIdentity disk,
       List<LogDependency> dependencies,
       List<LogPosition> outputEnds,
+      long maxHeapBytes,
       long incarnation,
       long previousIncarnation)
       implements ControlRequest<Registration> {

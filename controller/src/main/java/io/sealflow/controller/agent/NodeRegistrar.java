@@ -20,6 +20,7 @@ final class NodeRegistrar {
   private final DiskIdentityStore identityStore;
   private final List<LogDependency> dependencies;
   private final List<LogPosition> outputEnds;
+  private final long maxHeapBytes;
   private boolean isRegistered;
   private boolean isVerifying;
 
@@ -29,7 +30,9 @@ final class NodeRegistrar {
       DiskIdentityStore identityStore,
       List<LogDependency> dependencies,
       List<LogPosition> outputEnds,
+      long maxHeapBytes,
       Runnable onRegistered) {
+    this.maxHeapBytes = maxHeapBytes;
     this.outputEnds = outputEnds;
     this.dependencies = dependencies;
     this.context = context;
@@ -61,6 +64,7 @@ final class NodeRegistrar {
             identityStore.getIdentity(),
             dependencies,
             outputEnds,
+            maxHeapBytes,
             context.incarnation(),
             previousIncarnation),
         ControllerClient.NO_TIMEOUT,

@@ -122,7 +122,12 @@ public final class NodeRegistry {
       return new Registration(clusterId, node.incarnation(), null);
     }
     transaction.put(
-        new NodeRecord(spec, request.incarnation(), true, node != null && node.draining()));
+        new NodeRecord(
+            spec,
+            request.incarnation(),
+            true,
+            node != null && node.draining(),
+            request.maxHeapBytes()));
     ReleasedOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
@@ -162,7 +167,8 @@ public final class NodeRegistry {
                     new ControlException(
                         Code.NOT_FOUND, "no node '" + request.node() + "' has registered"));
     transaction.put(
-        new NodeRecord(node.spec(), node.incarnation(), node.live(), request.draining()));
+        new NodeRecord(
+            node.spec(), node.incarnation(), node.live(), request.draining(), node.maxHeapBytes()));
     return new Done();
   }
 
@@ -181,7 +187,9 @@ public final class NodeRegistry {
           reportTick == null ? node.live() && tick <= 2L * timeout : tick - reportTick <= timeout;
       if (isLive != node.live()) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
-        transaction.put(new NodeRecord(node.spec(), node.incarnation(), isLive, node.draining()));
+        transaction.put(
+            new NodeRecord(
+                node.spec(), node.incarnation(), isLive, node.draining(), node.maxHeapBytes()));
       }
     }
     if (!transaction.isEmpty()) {

@@ -31,6 +31,9 @@ public interface ProducerAdmission {
   /** Returns the highest committed offset that a replica of a producer's log has reported. */
   long getCommittedOffset(LogId log);
 
+  /** Records the size of the marks of a producer's log that are neither closed nor archived. */
+  void recordUnclosedBytes(LogId log, long byteCount);
+
   /** Throws PERMISSION_DENIED unless {@code principal} may act as {@code producer}. */
   static void authorizeProducer(Principal principal, String source, String producer) {
     if (!principal.canProduce(source, producer)) {

@@ -325,7 +325,7 @@ final class LogController {
   /** The writer supplies the state, but cannot use it to reopen what is already sealed. */
   private ProducerState getEndState(WrittenLog log, RollLog roll) {
     ProducerState endState = roll.endState().addMarks(log.baseState().marks());
-    return getClosure().pruneState(endState).addMarks(getClosure().getCopiedRegion());
+    return pruneState(endState).addMarks(getClosure().getCopiedRegion());
   }
 
   /**
@@ -366,19 +366,26 @@ final class LogController {
         recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);
     if (result != null) {
       LOGGER.debug("Log {} is recovered with end offset {}", id, result.endOffset());
-      commitRecord(
-          LogTransitions.closeLog(
-              log, result.endOffset(), getClosure().pruneState(result.endState())));
+      commitRecord(LogTransitions.closeLog(log, result.endOffset(), pruneState(result.endState())));
     }
   }
 
-  /** Returns the offset up to which seal steps and truncation have relied on the log. */
+  /**
+   * Returns the offset up to which seal steps, archived marks and truncation have relied on the
+   * log.
+   */
   private long getAwaitedOffset() {
     ClusterMetadata metadata = context.getMetadata();
     long truncationOffset =
         Math.max(
             metadata.getTruncationOffset(id), metadata.getTruncation(id.group()).appliedOffset());
-    return Math.max(truncationOffset, getClosure().getOffset(id.index()));
+    long sealOffset =
+        Math.max(getClosure().getOffset(id.index()), metadata.getMarkArchive(id).getEndOffset());
+    return Math.max(truncationOffset, sealOffset);
+  }
+
+  private ProducerState pruneState(ProducerState state) {
+    return context.getMetadata().getMarkArchive(id).pruneState(state, getClosure().region());
   }
 
   private SourceClosure getClosure() {
@@ -387,7 +394,9 @@ final class LogController {
 
   private void sendRecord(WrittenLog log, boolean rollAdvised) {
     long closedStep = SealLimits.isLarge(getClosure().region()) ? getClosure().lastStep() : 0;
-    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, 0, rollAdvised, closedStep);
+    LogMessages.LogUpdate update =
+        new LogMessages.LogUpdate(
+            log, 0, rollAdvised, closedStep, context.getMetadata().getMarkArchive(id).getVersion());
     for (int nodeId : requireNonNull(log.getOpenSegment()).getNodeIds()) {
       context.getNetwork().getPeer(nodeId).send(update);
     }

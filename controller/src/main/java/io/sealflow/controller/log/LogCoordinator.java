@@ -65,7 +65,7 @@ public final class LogCoordinator implements LogCloser {
       getController(log.id());
     }
     setHandlers();
-    new ClosedRegionService(context);
+    new ClosedRegionService(context, admission);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.NODE)) {

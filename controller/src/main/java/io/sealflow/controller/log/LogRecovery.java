@@ -234,7 +234,7 @@ final class LogRecovery {
   }
 
   private void sendUpdates() {
-    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false, 0);
+    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false, 0, 0);
     segment.replicas().forEach(replica -> network.getPeer(replica.nodeId()).send(update));
   }
 

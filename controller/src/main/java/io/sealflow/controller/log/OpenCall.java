@@ -54,10 +54,13 @@ record OpenCall(
         || open.number() != session.segmentNumber()
         || isDeclined(roll, open, monitor, awaitedOffset)) {
       SourceClosure closure = metadata.getClosure(log.id());
-      boolean isComplete = roll != null || log.baseState().marks().covers(closure.region());
+      boolean isComplete =
+          roll != null
+              || (log.baseState().marks().covers(closure.region())
+                  && metadata.getMarkArchive(log.id()).isEmpty());
       call.reply(
           new OpenedSegment(
-              open, getStartState(log, metadata), isComplete ? 0 : closure.lastStep()));
+              open, getStartState(log, metadata), isComplete ? 0 : metadata.getVersion()));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {

@@ -190,6 +190,7 @@ final class LogAllocation {
                 !record.isMember()
                     && !retainedIndexes.get(record.index())
                     && !hasRequest.test(record.name())
+                    && metadata.getMarkArchive(record.getLog()).isEmpty()
                     && canReopen(metadata.getWrittenLog(record.getLog())))
         .collect(Collectors.toCollection(ArrayDeque::new));
   }

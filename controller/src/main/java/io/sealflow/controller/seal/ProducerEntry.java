@@ -20,10 +20,20 @@ final class ProducerEntry {
 
   ProducerRecord record;
 
-  /** The union of the committed marks below {@link #marksOffset}; may lack the closed region. */
+  /**
+   * The union of the committed marks below {@link #marksOffset} and the archived ones; may lack the
+   * closed region.
+   */
   SealMap marks = SealMap.EMPTY;
 
   long marksOffset;
+
+  /** The end offset of its archived marks, which a new leader knows before the earlier ones. */
+  long archivedOffset;
+
+  /** Whether its last call showed that it has little or no capacity for further seals of keys. */
+  boolean isAtUnclosedLimit;
+
   long committedOffset;
   long lastMarkNanos;
   long lastContactNanos = NEVER;
@@ -73,7 +83,7 @@ final class ProducerEntry {
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
   void addMarks(SealMap newMarks, long offset, SealMap closed, long nowNanos) {
     long previousTime = marks.getMinTime();
-    marks = pruner.pruneMarks(marks.union(newMarks), closed);
+    marks = pruner.pruneMarks(marks.union(newMarks), region -> region.omitKnown(closed));
     if (marks.getMinTime() > previousTime) {
       long intervalNanos = lastTimeMarkNanos == NEVER ? NEVER : nowNanos - lastTimeMarkNanos;
       // A term's first advance may be an earlier mark, so the interval after it is a lower bound.
@@ -87,7 +97,12 @@ final class ProducerEntry {
               : Duration.ofMillis(marks.getMinTime()).minusMillis(previousTime);
     }
     marksOffset = offset;
-    history.addMark(new MarkPosition(marks.getMinTime(), offset, 0), nowNanos);
+    history.addMark(new MarkPosition(marks.getMinTime(), getMarksEndOffset(), 0), nowNanos);
+  }
+
+  /** Returns an offset below which the producer has sealed all of {@link #marks}. */
+  long getMarksEndOffset() {
+    return Math.max(marksOffset, archivedOffset);
   }
 
   /**
@@ -96,7 +111,7 @@ final class ProducerEntry {
    * slowest one (journal/catching-up.md).
    */
   long findCoveringOffset(SealMap region) {
-    return history.findCoveringOffset(region.getMaxTime(), marksOffset);
+    return history.findCoveringOffset(region.getMaxTime(), getMarksEndOffset());
   }
 
   /** Returns whether the producer has sealed everything, so that nothing ever waits for it. */

@@ -149,6 +149,11 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
+  public void recordUnclosedBytes(LogId log, long byteCount) {
+    progress.recordUnclosedBytes(log, byteCount);
+  }
+
+  @Override
   public boolean isRemovalPending(LogId log) {
     ProducerRecord producer = metadata.getProducer(log);
     Deque<Request> queue =

@@ -14,12 +14,14 @@ import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ArchivedMarkPage;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Topology;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's table of all producers' committed marks. It is not replicated: a new leader rebuilds
- * it from the records of the logs and the reports of the ingest nodes.
+ * it from the records of the logs, their archived marks and the reports of the ingest nodes.
  */
 public final class SealProgress {
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(500);
@@ -41,6 +43,7 @@ public final class SealProgress {
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final List<SourceProgress> sources = new ArrayList<>();
+  private final List<MarkArchiver> archivers = new ArrayList<>();
   private Runnable changeListener = () -> {};
 
   public SealProgress(LeaderContext context) {
@@ -69,6 +72,13 @@ public final class SealProgress {
   public long getCommittedOffset(LogId log) {
     ProducerEntry producer = findProducer(log.group().index(), log.index());
     return producer == null ? 0 : producer.committedOffset;
+  }
+
+  void recordUnclosedBytes(LogId log, long byteCount) {
+    ProducerEntry producer = findProducer(log.group().index(), log.index());
+    if (producer != null) {
+      archivers.get(log.group().index()).recordUnclosedBytes(producer, byteCount);
+    }
   }
 
   /** Returns the offset below which {@link #getMaxEventTime} covers a producer's log. */
@@ -142,13 +152,26 @@ public final class SealProgress {
 
   private void addMarks(ProducerEntry producer, SealMap marks, long offset) {
     if (offset > producer.marksOffset) {
-      long nowNanos = context.getLoop().getMonotonicNanos();
-      int source = producer.record.source();
-      sources
-          .get(source)
-          .addMarks(producer, marks, offset, metadata.getClosure(source).region(), nowNanos);
-      changeListener.run();
+      mergeMarks(producer, marks, offset);
     }
+  }
+
+  private void addArchivedMarks(LogId log, SealMap marks) {
+    ProducerEntry producer = findProducer(log.group().index(), log.index());
+    if (producer != null && !marks.isEmpty()) {
+      producer.archivedOffset =
+          Math.max(producer.archivedOffset, metadata.getMarkArchive(log).getEndOffset());
+      mergeMarks(producer, marks, producer.marksOffset);
+    }
+  }
+
+  private void mergeMarks(ProducerEntry producer, SealMap marks, long offset) {
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    int source = producer.record.source();
+    sources
+        .get(source)
+        .addMarks(producer, marks, offset, metadata.getClosure(source).region(), nowNanos);
+    changeListener.run();
   }
 
   private void loadSources() {
@@ -159,9 +182,11 @@ public final class SealProgress {
         continue;
       }
       sources.add(new SourceProgress(index, topology.sources().get(index)));
+      archivers.add(new MarkArchiver(context, sources.getLast()));
       for (ProducerRecord record : metadata.getProducers(index)) {
         addRecord(record);
         addWrittenLog(metadata.getWrittenLog(record.getLog()));
+        addArchivedMarks(record.getLog(), metadata.getMarkArchive(record.getLog()).getRegion());
       }
     }
   }
@@ -172,6 +197,9 @@ public final class SealProgress {
     }
     change.getUpdated(ProducerRecord.class).forEach(this::addRecord);
     change.getUpdated(WrittenLogRecord.class).forEach(record -> addWrittenLog(record.log()));
+    change
+        .getUpdated(ArchivedMarkPage.class)
+        .forEach(page -> addArchivedMarks(page.log(), page.region()));
   }
 
   private void addRecord(ProducerRecord record) {
@@ -214,12 +242,20 @@ public final class SealProgress {
     }
     return new ClusterStatus.SourceStatus(
         closure.lastStep(),
-        closure.region().covers(closable)
-            ? null
-            : new ClusterStatus.PendingStep(
-                closable.omitKnown(closure.region()), closure.getCopiedRegion()),
+        closure.region().covers(closable) ? null : createPendingStep(closable, closure),
         openSegments,
         logs);
+  }
+
+  /** Archived marks can exceed the size of a message. A superset only extends a caller's wait. */
+  private static ClusterStatus.PendingStep createPendingStep(
+      SealMap closable, SourceClosure closure) {
+    SealMap unclosed = closable.omitKnown(closure.region());
+    return new ClusterStatus.PendingStep(
+        unclosed.getEncodedBytes() > SealLimits.MAX_STORED_BYTES
+            ? SealMap.ofAllKeys(unclosed.getMaxTime())
+            : unclosed,
+        closure.getCopiedRegion());
   }
 
   private void collectMetrics(Metrics.Samples samples) {

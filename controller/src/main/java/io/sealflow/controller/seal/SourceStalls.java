@@ -4,6 +4,8 @@ import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ArchivedMarkPage;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.SourceClosure;
@@ -106,7 +108,14 @@ public final class SourceStalls {
     }
     lagging.addAll(findLaggingMembers(source, active, closure.region()));
     if (!lagging.isEmpty()) {
-      return describeWait(source, lagging, "have not sealed what the others have", "Let them seal");
+      boolean isArchiveFull =
+          active.stream().anyMatch(member -> member.isAtUnclosedLimit)
+              && ArchivedMarkPage.getFreeBytes(context.getMetadata()) <= 0;
+      String action =
+          isArchiveFull
+              ? "The cluster is at its limit of unclosed keys. Let them seal all keys after their last event"
+              : "Let them seal";
+      return describeWait(source, lagging, "have not sealed what the others have", action);
     }
     lagging.addAll(
         unsealedEvents
@@ -156,11 +165,32 @@ public final class SourceStalls {
         .orElse(Long.MIN_VALUE);
   }
 
+  /**
+   * Returns the union of the marks of {@code members}. One page stands for the keys of a member
+   * with an archive, because a union of whole archives would block the event loop at every check.
+   */
+  private SealMap sampleMarks(SourceProgress source, List<ProducerEntry> members) {
+    Map<LogId, SealMap> samplesByLog = new HashMap<>();
+    for (ArchivedMarkPage page :
+        ArchivedMarkPage.getPages(context.getMetadata(), source.getIndex())) {
+      if (!page.region().isUniform()) {
+        samplesByLog.putIfAbsent(page.log(), page.region());
+      }
+    }
+    SealMap sealed = SealMap.EMPTY;
+    for (ProducerEntry member : members) {
+      sealed =
+          sealed
+              .union(samplesByLog.getOrDefault(member.record.getLog(), member.marks))
+              .union(SealMap.ofAllKeys(member.marks.getMinTime()));
+    }
+    return sealed;
+  }
+
   /** Returns those of {@code active} that are behind in time or, if none is, in keys. */
   private List<ProducerEntry> findLaggingMembers(
       SourceProgress source, List<ProducerEntry> active, SealMap closed) {
-    SealMap sealed =
-        active.stream().map(member -> member.marks).reduce(SealMap.EMPTY, SealMap::union);
+    SealMap sealed = sampleMarks(source, active);
     if (active.size() < source.getMemberCount()) {
       // Nobody is expected to follow a finished member beyond the present.
       SealSpec seal = Objects.requireNonNull(source.getSource().seal());

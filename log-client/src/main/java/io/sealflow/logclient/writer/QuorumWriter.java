@@ -122,7 +122,7 @@ public final class QuorumWriter implements LogWriter {
     return clockOffsetMillis + loop.getMonotonicNanos() / 1_000_000;
   }
 
-  /** Returns whether the marks that no step has closed are below their limit. */
+  /** Returns whether the marks that are neither closed nor archived are below their limit. */
   public boolean canSealKeys() {
     return requireNonNull(marks).hasCapacity();
   }
@@ -292,10 +292,10 @@ public final class QuorumWriter implements LogWriter {
     channels.forEach(channel -> channel.handleTick(loop.getMonotonicNanos()));
     marks = new UnclosedMarkTracker(writers, getLog(), window);
     Runnable onOpened = () -> listener.onOpened(window.getNextOffset());
-    if (opened.closedStep() == 0) {
+    if (opened.metadataVersion() == 0) {
       onOpened.run();
     } else {
-      marks.downloadClosedRegion(opened.closedStep(), null, onOpened, this::fail);
+      marks.downloadClosedRegion(opened.metadataVersion(), null, onOpened, this::fail);
     }
   }
 

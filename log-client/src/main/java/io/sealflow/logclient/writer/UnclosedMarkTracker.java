@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the part of a producer's marks that steps may not have closed. Only that part travels to
- * the controllers in a roll, and its size is limited. Small marks need no call.
+ * the controllers in a roll, and its size is limited. Small marks need no call. Marks that the
+ * leader has archived count as closed here.
  */
 final class UnclosedMarkTracker {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
@@ -46,12 +47,12 @@ final class UnclosedMarkTracker {
     updateEstimate();
   }
 
-  /** Adds the closed region as of {@code minStep} to the window's marks, page by page. */
+  /** Adds the closed region as of {@code minVersion} to the window's marks, page by page. */
   void downloadClosedRegion(
-      long minStep, @Nullable SealKey first, Runnable onComplete, Consumer<String> onFailure) {
+      long minVersion, @Nullable SealKey first, Runnable onComplete, Consumer<String> onFailure) {
     isDownloading = true;
     writers.controller.call(
-        new FetchClosedRegion(log, minStep, first),
+        new FetchClosedRegion(log, minVersion, first),
         CALL_TIMEOUT,
         page -> {
           if (isClosed) {
@@ -59,7 +60,7 @@ final class UnclosedMarkTracker {
           }
           filtered = filtered.union(page.region());
           if (page.next() != null) {
-            downloadClosedRegion(minStep, page.next(), onComplete, onFailure);
+            downloadClosedRegion(minVersion, page.next(), onComplete, onFailure);
           } else {
             window.addMarks(filtered);
             isDownloading = false;

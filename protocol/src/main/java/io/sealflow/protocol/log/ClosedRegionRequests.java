@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** The calls of a producer whose source's closed region is too large for one message. */
 public final class ClosedRegionRequests implements MessageCatalog {
   /**
-   * Returns a page of the closed region, as of {@code minStep} or later.
+   * Returns a page of the closed region and the archived marks of {@code log}, as of the metadata
+   * version {@code minVersion} or later.
    *
    * @param first null for the first page
    */
   @MessageType(id = 282, senders = Principal.Role.PRODUCER)
-  public record FetchClosedRegion(LogId log, long minStep, @Nullable SealKey first)
+  public record FetchClosedRegion(LogId log, long minVersion, @Nullable SealKey first)
       implements ControlRequest<SealMap.Page> {
     @Override
     public Class<SealMap.Page> getReplyType() {
@@ -25,7 +26,7 @@ public final class ClosedRegionRequests implements MessageCatalog {
     }
   }
 
-  /** Returns {@code marks} without what steps have closed. */
+  /** Returns {@code marks} without what steps have closed and what {@code log} has archived. */
   @MessageType(id = 283, senders = Principal.Role.PRODUCER)
   public record FilterMarks(LogId log, SealMap marks) implements ControlRequest<UnclosedMarks> {
     @Override

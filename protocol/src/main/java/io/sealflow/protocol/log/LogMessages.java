@@ -123,9 +123,16 @@ public final class LogMessages implements MessageCatalog {
    * @param rollAdvised whether the writer should move to better replicas
    * @param closedStep 0, or the step whose closed region the record's marks may lack. A replica
    *     that has not seen it ignores the update.
+   * @param archiveVersion 0, or the metadata version whose archived marks the record's marks may
+   *     lack. A replica that has not seen it ignores the update too.
    */
   @MessageType(id = 104)
-  public record LogUpdate(WrittenLog log, long recoveryTarget, boolean rollAdvised, long closedStep)
+  public record LogUpdate(
+      WrittenLog log,
+      long recoveryTarget,
+      boolean rollAdvised,
+      long closedStep,
+      long archiveVersion)
       implements Message {}
 
   /**

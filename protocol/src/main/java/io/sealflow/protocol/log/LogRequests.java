@@ -108,9 +108,10 @@ public final class LogRequests implements MessageCatalog {
   /**
    * The segment that a writer appends to, and the state at its start.
    *
-   * @param closedStep 0, or the step whose closed region the state's marks may lack
+   * @param metadataVersion 0, or the metadata version whose closed region and archived marks the
+   *     state's marks may lack
    */
-  public record OpenedSegment(Segment segment, ProducerState startState, long closedStep) {}
+  public record OpenedSegment(Segment segment, ProducerState startState, long metadataVersion) {}
 
   /** Asks whether a roll would give better replicas, without stopping acknowledgements. */
   @MessageType(id = 123, senders = Principal.Role.PRODUCER)

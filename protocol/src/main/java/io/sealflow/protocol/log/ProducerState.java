@@ -11,7 +11,7 @@ import java.util.Objects;
  * @param lastSequence the highest sequence number that was saved or refused, or {@link
  *     #NO_SEQUENCE}
  * @param marks the union of the producer's marks and join floors. Outside the producer, a large one
- *     may lack what steps have closed.
+ *     may lack what steps have closed and what the log has archived.
  * @param refused the sequence numbers of refused events
  * @param skipped the sequence numbers below {@code lastSequence} that no event has used
  * @param digests of the saved events before those of {@code recentDigests}

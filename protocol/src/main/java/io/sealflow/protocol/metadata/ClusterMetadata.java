@@ -32,6 +32,7 @@ public final class ClusterMetadata {
   private final NavigableMap<RecordKey, Entry> sortedEntries = new TreeMap<>();
   private final Map<RecordKey, Entry> entries = new HashMap<>();
   private final LogMap<Long> logVersions = new LogMap<>();
+  private final LogMap<MarkArchive> markArchives = new LogMap<>();
   private final RetainedSteps steps = new RetainedSteps();
   private final Map<Integer, SourceClosure> closures = new TreeMap<>();
   private List<Consumer<MetadataChange>> listeners = List.of();
@@ -271,6 +272,11 @@ public final class ClusterMetadata {
     return getClosure(log.group().kind() == LogGroup.Kind.SOURCE ? log.group().index() : -1);
   }
 
+  /** Returns the archived marks of {@code log}. The result is valid until the next change. */
+  public MarkArchive getMarkArchive(LogId log) {
+    return Objects.requireNonNullElse(markArchives.get(log), MarkArchive.EMPTY);
+  }
+
   /** Returns a view for a reader in {@code zone}; null if the reader has no zone. */
   public LogLocator createLogLocator(@Nullable String zone) {
     return new MetadataLogLocator(this, zone);
@@ -347,14 +353,24 @@ public final class ClusterMetadata {
       cachedVersions = null;
     } else if (entry.record() instanceof WrittenLogRecord written) {
       logVersions.set(written.log().id(), entry.version());
+    } else if (entry.record() instanceof ArchivedMarkPage page) {
+      MarkArchive archive =
+          Objects.requireNonNullElseGet(markArchives.get(page.log()), MarkArchive::new);
+      archive.putPage(page, entry.version());
+      markArchives.set(page.log(), archive);
     } else if (key.kind() == Kind.NODE || key.kind() == Kind.SHARD_PLACEMENT) {
       placementVersion = Math.max(placementVersion, entry.version());
     }
   }
 
   private void removeEntry(RecordKey key) {
-    entries.remove(key);
+    Entry removed = entries.remove(key);
     sortedEntries.remove(key);
+    if (removed != null && removed.record() instanceof ArchivedMarkPage page) {
+      MarkArchive archive = Objects.requireNonNull(markArchives.get(page.log()));
+      archive.removePage(page);
+      markArchives.set(page.log(), archive.isEmpty() ? null : archive);
+    }
   }
 
   private void notifyListeners(MetadataChange change) {

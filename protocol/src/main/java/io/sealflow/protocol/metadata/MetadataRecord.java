@@ -28,6 +28,7 @@ public sealed interface MetadataRecord
         Revocations,
         DigestArchive,
         EndedTopology,
-        ReleasedLogEnds {
+        ReleasedLogEnds,
+        ArchivedMarkPage {
   RecordKey getKey();
 }

@@ -31,6 +31,7 @@ public enum MetadataScope {
           RETIRED_PRODUCER,
           DIGEST_ARCHIVE,
           RELEASED_LOG_ENDS,
+          ARCHIVED_MARK_PAGE,
           POISON_DECISIONS,
           REPLACEMENT,
           HANDOVER ->

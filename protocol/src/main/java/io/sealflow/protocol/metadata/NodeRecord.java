@@ -2,6 +2,7 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.wire.SinceRevision;
 
 /**
  * A node that has registered with the controllers.
@@ -9,8 +10,14 @@ import io.sealflow.protocol.env.NodeSpec;
  * @param incarnation the latest start of the node's process
  * @param live false while the node's heartbeats are missing
  * @param draining whether an operator has asked to move all replicas off the node
+ * @param maxHeapBytes the heap size of that start, or 0 if it is unknown
  */
-public record NodeRecord(NodeSpec spec, long incarnation, boolean live, boolean draining)
+public record NodeRecord(
+    NodeSpec spec,
+    long incarnation,
+    boolean live,
+    boolean draining,
+    @SinceRevision(3) long maxHeapBytes)
     implements MetadataRecord {
   @Override
   public RecordKey getKey() {

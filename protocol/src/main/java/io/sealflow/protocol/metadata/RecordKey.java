@@ -32,7 +32,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     REVOCATIONS,
     DIGEST_ARCHIVE,
     ENDED_TOPOLOGY,
-    RELEASED_LOG_ENDS
+    RELEASED_LOG_ENDS,
+    ARCHIVED_MARK_PAGE
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -1,7 +1,6 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealMapInterner;
@@ -22,13 +21,6 @@ public record SourceClosure(int source, SealMap region, long[] offsets, long las
   /** Returns the closed region or, if that is large, the times that are closed for all keys. */
   public SealMap getCopiedRegion() {
     return SealLimits.isLarge(region) ? SealMap.ofAllKeys(region.getMinTime()) : region;
-  }
-
-  /** Returns {@code state} for a log's record. Large marks leave out the closed region. */
-  public ProducerState pruneState(ProducerState state) {
-    return SealLimits.isLarge(state.marks())
-        ? state.withMarks(state.marks().omitKnown(region))
-        : state;
   }
 
   SourceClosure withRegion(SealMap newRegion) {

@@ -10,7 +10,10 @@ public final class SealLimits {
   /** The size of one mark, one step of a source, and one page of a closed region. */
   public static final long PAGE_BYTES = 512 << 10;
 
-  /** The marks of one producer that no step has closed. They must fit in one metadata change. */
+  /**
+   * The marks of one producer that are neither closed nor archived. They must fit in one metadata
+   * change.
+   */
   public static final long MAX_UNCLOSED_BYTES = 4 << 20;
 
   /** One bound of a sealed key range. */
@@ -26,6 +29,18 @@ public final class SealLimits {
   public static final int MAX_INTERVAL_COUNT = 2_500_000;
 
   public static final long MAX_TOTAL_BYTES = 128 << 20;
+
+  /**
+   * The heap bytes of the archived marks of all sources, which every node holds. The leader's work
+   * for a step grows with them.
+   */
+  public static final long MAX_ARCHIVED_BYTES = MAX_TOTAL_BYTES;
+
+  /**
+   * The smallest heap, divided by this, also limits the archived marks. A node that is leader,
+   * ingest node and gateway holds about five copies of them.
+   */
+  public static final int ARCHIVE_HEAP_DIVISOR = 32;
 
   private SealLimits() {}
 

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.seal;
 
 import io.sealflow.protocol.batch.Column;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -155,6 +156,15 @@ public final class SealMap {
       return this;
     }
     return maxTime <= other.minTime ? other : combine(other, Math::max);
+  }
+
+  /** Returns the union of one or more {@code regions}. It merges pairwise, in O(n log n). */
+  public static SealMap unionRegions(Collection<SealMap> regions) {
+    ArrayDeque<SealMap> queue = new ArrayDeque<>(regions);
+    while (queue.size() > 1) {
+      queue.add(queue.removeFirst().union(queue.removeFirst()));
+    }
+    return queue.getFirst();
   }
 
   /** Returns the region that is sealed in both this map and {@code other}. */

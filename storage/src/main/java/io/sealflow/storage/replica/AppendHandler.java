@@ -348,7 +348,11 @@ final class AppendHandler {
     for (LogEntry entry : append.entries()) {
       if (entry instanceof LogEntry.Mark mark
           && !session.markAdmission.admitMark(
-              tail, offset, mark.region(), metadata.getClosure(append.log()).region())) {
+              tail,
+              offset,
+              mark.region(),
+              metadata.getClosure(append.log()).region(),
+              metadata.getMarkArchive(append.log()))) {
         return;
       }
 

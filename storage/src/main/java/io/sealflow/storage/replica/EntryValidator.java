@@ -34,14 +34,19 @@ final class EntryValidator {
    *
    * @param source null for output and cut logs, which only nodes write
    * @param closed a region that the entry follows, and that the marks of {@code state} may lack
+   * @param archived a second such region
    */
   static Result validateEntry(
-      @Nullable Source source, ProducerState state, SealMap closed, LogEntry entry) {
+      @Nullable Source source,
+      ProducerState state,
+      SealMap closed,
+      SealMap archived,
+      LogEntry entry) {
     if (source == null) {
       return new Result(null, null);
     }
     return switch (entry) {
-      case LogEntry.Events events -> validateEvents(source, state, closed, events);
+      case LogEntry.Events events -> validateEvents(source, state, closed, archived, events);
       case LogEntry.Mark mark -> new Result(findMarkViolation(source, mark.region()), null);
       case LogEntry.Digests digests ->
           new Result(findDigestsViolation(state, digests.points()), null);
@@ -81,7 +86,11 @@ final class EntryValidator {
   }
 
   private static Result validateEvents(
-      Source source, ProducerState state, SealMap closed, LogEntry.Events events) {
+      Source source,
+      ProducerState state,
+      SealMap closed,
+      SealMap archived,
+      LogEntry.Events events) {
     if (!hasAscendingSequences(state, events)) {
       return new Result(
           "sequence numbers %d to %d, with their refusals and gaps, do not ascend from %d"
@@ -105,6 +114,7 @@ final class EntryValidator {
     String violation = findSchemaViolation(source.schema(), batch);
     violation = violation != null ? violation : findSealViolation(source, state.marks(), batch);
     violation = violation != null ? violation : findSealViolation(source, closed, batch);
+    violation = violation != null ? violation : findSealViolation(source, archived, batch);
     return new Result(violation, batch);
   }
 
@@ -171,6 +181,7 @@ final class EntryValidator {
       Source source, SealMap marks, EncodedBatch batch) {
     SealSpec seal = source.seal();
     if (seal == null
+        || marks.isEmpty()
         || (seal.isTimed()
             && !SealMap.isSealed(batch.getLowerBound(seal.timeField()), marks.getMaxTime()))) {
       return null;

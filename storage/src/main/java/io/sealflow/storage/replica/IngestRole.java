@@ -221,7 +221,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   private void handleLogUpdate(Peer peer, LogUpdate update) {
-    if (metadata.getLastStep() < update.closedStep()) {
+    if (metadata.getLastStep() < update.closedStep()
+        || metadata.getVersion() < update.archiveVersion()) {
       return;
     }
     LogReplica replica = registered ? applyRecord(update.log(), false) : null;

@@ -1,6 +1,7 @@
 package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.MarkArchive;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.List;
@@ -39,9 +40,10 @@ final class MarkAdmission {
 
   /**
    * Returns false if the mark of {@code region} must wait until more than {@code closed} has
-   * closed.
+   * closed, or {@code archive} has grown.
    */
-  boolean admitMark(SegmentTail tail, long offset, SealMap region, SealMap closed) {
+  boolean admitMark(
+      SegmentTail tail, long offset, SealMap region, SealMap closed, MarkArchive archive) {
     if (region.isUniform() || offset < tail.getOffset()) {
       return true;
     }
@@ -64,7 +66,7 @@ final class MarkAdmission {
     SealMap marks = tail.getState().marks();
     long maxBytes = SealLimits.MAX_STORED_BYTES - region.getEncodedBytes();
     if (marks.getEncodedBytes() > maxBytes
-        && marks.omitKnown(closed).getEncodedBytes() > maxBytes) {
+        && archive.omitStoredMarks(marks, closed).getEncodedBytes() > maxBytes) {
       return false;
     }
 

@@ -11,6 +11,7 @@ import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MarkArchive;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
@@ -232,7 +233,9 @@ final class SegmentTail {
     SourceClosure closure = metadata.getClosure(log);
     // An entry that a step has awaited precedes the closing of its own partitions.
     SealMap closed = offset >= closure.getOffset(log.index()) ? closure.region() : SealMap.EMPTY;
-    return EntryValidator.validateEntry(findSource(), tailState, closed, entry);
+    MarkArchive archive = metadata.getMarkArchive(log);
+    SealMap archived = offset >= archive.getEndOffset() ? archive.getRegion() : SealMap.EMPTY;
+    return EntryValidator.validateEntry(findSource(), tailState, closed, archived, entry);
   }
 
   /** Returns null unless this is a producer's log. A replacement can add fields to its source. */
@@ -243,11 +246,13 @@ final class SegmentTail {
   }
 
   private void pruneMarks() {
-    SourceClosure closure = metadata.getClosure(log);
-    SealMap pruned = pruner.pruneMarks(tailState.marks(), closure.region());
+    SealMap closed = metadata.getClosure(log).region();
+    MarkArchive archive = metadata.getMarkArchive(log);
+    SealMap pruned =
+        pruner.pruneMarks(tailState.marks(), marks -> archive.omitStoredMarks(marks, closed));
     if (!pruned.equals(tailState.marks())) {
       tailState = tailState.withMarks(pruned);
-      checkpointState = closure.pruneState(checkpointState);
+      checkpointState = archive.pruneState(checkpointState, closed);
     }
   }
 

@@ -77,6 +77,6 @@ class EntryValidatorTest {
 
   private static @Nullable String findViolation(
       Source source, ProducerState state, SealMap closed, LogEntry entry) {
-    return EntryValidator.validateEntry(source, state, closed, entry).violation();
+    return EntryValidator.validateEntry(source, state, closed, SealMap.EMPTY, entry).violation();
   }
 }
