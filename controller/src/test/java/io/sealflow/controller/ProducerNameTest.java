@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.MetadataMessages;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -49,11 +54,7 @@ class ProducerNameTest {
     cluster.waitFor(former.seal(createScatteredKeys(), 1000));
     process.pause();
     cluster.waitFor(cluster.admin.removeProducer(SOURCE, "former"));
-    addAndRemoveNames(2);
-    for (int change = 0; change < 50; change++) {
-      cluster.waitFor(cluster.admin.addProducer(SOURCE, "name-0"));
-      cluster.waitFor(cluster.admin.removeProducer(SOURCE, "name-0"));
-    }
+    fillMembershipHistory();
 
     Producer successor = cluster.openProducer("successor");
     assertThat(cluster.getMetadata().getProducers(0).get(1).name()).isEqualTo("successor");
@@ -70,6 +71,51 @@ class ProducerNameTest {
     cluster.waitUntil(
         () -> cluster.getClosedRegion().equals(SealMap.ofRanges(createScatteredKeys(), 500)));
     assertThat(cluster.openProducer("former").getLastSavedSequence()).isEqualTo(7);
+  }
+
+  @Test
+  void formerNamesSequenceNumbersDoNotHideTheEventsOfAGatewaysClient() {
+    cluster.deploy(1, 10_000);
+    cluster.openProducer("0");
+    Producer former = cluster.openProducer("former");
+    cluster.waitFor(former.send(1000, List.of(1L, 5L)));
+    former.abort();
+    cluster.waitFor(cluster.admin.removeProducer(SOURCE, "former"));
+    fillMembershipHistory();
+
+    // Ingest nodes whose metadata lags keep reporting the former name's state.
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(cluster.ingestRoles.containsKey(receiver)
+                    && (message instanceof LogMessages.LogUpdate
+                        || message.getClass().getEnclosingClass() == MetadataMessages.class)));
+    cluster.waitFor(cluster.admin.addProducer(SOURCE, "successor"));
+    cluster.simulation.runFor(Duration.ofMillis(500));
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    Producer successor =
+        cluster.waitFor(
+            cluster
+                .connect(cluster.simulation.addClient())
+                .openProducer(ProducerOptions.of(SOURCE, "successor").withProxiedSession()));
+    for (int round = 0; round < 3; round++) {
+      cluster.waitFor(successor.send(List.of(1L, 5L)));
+      cluster.runForSeconds(6);
+    }
+
+    ProducerRecord record = cluster.getMetadata().getProducers(0).get(1);
+    assertThat(record.name()).isEqualTo("successor");
+    assertThat(record.isEstablished()).isTrue();
+  }
+
+  private void fillMembershipHistory() {
+    addAndRemoveNames(2);
+    for (int change = 0; change < 50; change++) {
+      cluster.waitFor(cluster.admin.addProducer(SOURCE, "name-0"));
+      cluster.waitFor(cluster.admin.removeProducer(SOURCE, "name-0"));
+    }
   }
 
   private static List<KeyRange> createScatteredKeys() {

@@ -137,8 +137,11 @@ final class ProducerEntry {
     committedOffset = Math.max(committedOffset, report.committedOffset());
     boolean hasNewSeal =
         record.isProxied() && report.marksOffset() > marksOffset && !marks.covers(report.marks());
-    if (report.lastSequence() > lastSequence || hasNewSeal) {
-      lastSequence = Math.max(lastSequence, report.lastSequence());
+    // Until it commits a later entry, a replica may report the state of the log's former name.
+    long reportedSequence =
+        report.committedOffset() > record.endOffset() ? report.lastSequence() : -1;
+    if (reportedSequence > lastSequence || hasNewSeal) {
+      lastSequence = Math.max(lastSequence, reportedSequence);
       firstAppendNanos = firstAppendNanos == NEVER ? nowNanos : firstAppendNanos;
       lastAppendNanos = nowNanos;
     }
