@@ -359,7 +359,7 @@ final class ProducerSession {
     if (regions.isEmpty()) {
       return false;
     }
-    assembler.addMark(unionRegions(regions));
+    assembler.addMark(SealMap.unionRegions(regions));
     finishAppending(seals);
     return true;
   }
@@ -396,7 +396,7 @@ final class ProducerSession {
       }
     }
     regions.add(SealMap.ofAllKeys(Math.min(automaticTime, minTime)));
-    SealMap region = unionRegions(regions);
+    SealMap region = SealMap.unionRegions(regions);
     if (!region.isEmpty()) {
       assembler.addMark(seal.roundDown(region));
     }
@@ -438,13 +438,5 @@ final class ProducerSession {
       eventTimes.addSavedTimes(
           times, request.batch.rowCount(), request.refusals, loop.getWallClockMillis());
     }
-  }
-
-  /** Merges pairwise, so that many small regions cost O(n log n). */
-  private static SealMap unionRegions(ArrayDeque<SealMap> regions) {
-    while (regions.size() > 1) {
-      regions.add(regions.removeFirst().union(regions.removeFirst()));
-    }
-    return regions.getFirst();
   }
 }
