@@ -22,6 +22,13 @@ Builds before the first release did write them, so this broke promise 18. A mode
 
 **Rejected.** Repairing a node id that the cluster file lacks: a machine's cluster file may be outdated, and two swapped directories count as two lost disks.
 
+**Tried and undone.** Repairing one wrong byte in the node id too passes the reproduction, and fails `DataDirectoryTest.refusesAnIdentityThatMayBeForeignUnchanged`.
+The damaged file of node 1 equals the intact file of node 5, so that rule also adopts every swapped or renumbered directory. One mistake of an operator can affect all nodes,
+which then start without their replicas. The refusal stops one node, and a start on an empty directory repairs it.
+
+No rule that reads only this file can do better: a node id changed to another digit, and a version changed to 1 or 2, equal files that must be refused, and an erased file is the
+same in every cluster. Asking the leader does not work for a controller, because after the stop for an upgrade none leads until all controllers have opened their directories.
+
 **Cost.** Damage that turns the version of an earlier release into 1 or 2 also stops the node.
 
 **Test.** `DataDirectoryTest`.

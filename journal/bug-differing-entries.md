@@ -43,6 +43,21 @@ A later attempt narrowed that case, at no cost: the leader raises the named end 
 reproduction now includes. Asking the workers would not close it, because those that have read the entry may run on the two failed nodes. Serving only what all three
 replicas or the controllers know would, but output placed `none` would then wait for the controllers whenever one replica is down.
 
+**Tried and undone.** A recovery that ignores a restricted writer's end whenever a replica has restarted passes the reproduction. But the log of a correct producer then
+waits for the dead node, and `trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas` fails. That stall needs only a crash and a restart, and no faulty client.
+
+**Why it cannot be fixed.** Let A, B and C each be an ingest node and a worker, and let entry 0 be on all three.
+
+| | Run 1: a correct client | Run 2: a faulty client |
+|---|---|---|
+| A, B and the client are cut off from C and the controllers | Nothing is sent | A and B save entry 1. Their workers deliver its output placed `none`, as promise 6 requires |
+| A dies, and B restarts | On its own disk | On a copy from before entry 1 |
+| The cut heals | The client rolls at offset 1 | The client rolls at offset 1 |
+
+Both runs are inside the fault model. B, C and the controllers have the same disks and get the same messages in both, so they act alike. Run 1 has a live writer and two replicas
+of the log and the shard, so it must continue, and give offset 1 to the next event. Run 2 then withdraws a delivered entry. Any fix gives up one of three things:
+that progress, promise 6, or the tolerance of an old disk.
+
 **Cost.** Under a `producer` credential only: a hash of each entry on each replica, up to 64 bytes to each peer, and two messages between replicas before a delivery. After a lost one, delivery waits for up to 200 ms. Throughput was not measured.
 
 **Test.** `DifferingEntriesTest`, and `RandomLogFaultTest` under restricted credentials. The Spin model does not cover the comparison.

@@ -23,7 +23,7 @@ reads one page of each archive instead of building the union of all marks.
 **Cost.** Up to 1/32 of the smallest heap on every node, with further copies on the leader and the ingest nodes. Producers that never seal each other's keys now use that much
 before they are refused. The leader's work for a step grows with the number of unclosed keys. Seals pause for each 4 MiB.
 
-**Test.** `KeySealOrderTest`. The original case passes. In the first version, with 1,200,000 UUIDs, three nodes of 2 GiB on three shared cores closed all keys in 500 s.
+**Test.** `KeySealOrderTest`. The original case passes. The run with disjoint keys and 512 MiB ends in refusals without a heap warning, and its keys stay sealed after a kill of all nodes. In the first version, with 1,200,000 UUIDs, three nodes of 2 GiB on three shared cores closed all keys in 500 s.
 An earlier run of that size, on an overloaded machine, had collector pauses above 1 s, and one producer gave up after 75 s of refusals while the other advanced.
 
 **Open.** With heaps of 4 GiB, the archive holds the 1,250,000 UUIDs that two producers may seal, in any order. P producers can need P - 1 copies of the keys.

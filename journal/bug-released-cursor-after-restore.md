@@ -16,6 +16,17 @@ This was first rejected, on the guess that the ends are known only once the shar
 Their bytes are equal, and the disks hold no trace of the abandoned history. No check can refuse the first and accept the second, which must continue after an upgrade.
 The case now shows that on the real release, and its control shows the fix.
 
+The premise was checked on that release: the cursor after id 1 of the abandoned history and the one after id 2 of the restored history were both `As-FgPLto9eYwAEBAgEAyLLOuA4`.
+A request with it names no consumer, so both holders get the same answer. Each possible answer breaks a promise:
+
+| Answer | Holder of the abandoned cursor | Holder of the valid cursor |
+|---|---|---|
+| Continue after id 2 | Skips id 2 | Correct |
+| Continue at an earlier record | Skips nothing | Gets id 2 twice, against promise 2 |
+| Refuse | Correct | Refused, against promises 12 and 33 |
+
+A cluster that was never restored, and got only the ids 2 to 4, can have the same disks. The last two answers would therefore hit every upgrade, so the first was kept.
+
 **Cost.** One record for each node on the controllers. Opening a cursor of 0.1.0 needs the leader.
 
 **Test.** `CursorHistoryTest.releasedCursorBeyondTheOutputOfEarlierReleasesIsRefused`. `ReleasedDataTest` continues real cursors, and has later offsets refused.

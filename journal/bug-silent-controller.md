@@ -18,4 +18,10 @@ messages in both. Continuing loses the command in the second, so they must wait 
 Committing only with all voters does not help either: A and B can remove C, and then commit without it. A lease against that removal would pause all commands
 for its duration after every single failure, and would make safety depend on clock rates. Neither was built.
 
+**Tried in the model.** `controller_restarts.pml` was changed so that a voter of three that has kept running may found a group with either peer, without a removal.
+Spin then finds, at depth 21, a group that commits although it lacks a committed command. The change was not made in the code.
+
+Other witnesses do not tell the two runs apart either: A can acknowledge the command to a client before any other node has seen it. A last message from B to C would,
+but a killed process sends none.
+
 **Test.** `system-tests/known-bugs/restart-beside-silent-controller` is expected to fail; its control restarts after 15 s.
