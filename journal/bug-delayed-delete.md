@@ -13,6 +13,15 @@ Its call carries a token of that deletion, so a later deletion or another leader
 
 **Cost.** One round trip, and a new call. A connection that was idle during a deletion of that name, or an election, gets one 503.
 
-**Not fixed.** A delayed `PUT` or read creates a deleted subscription again. That loses nothing, and the same check would add a round trip to each of them. `delayed-commit-recreates-subscription` is expected to fail.
-
 **Test.** `DelayedRequestTest.deletionThatItsRetryHasOvertakenKeepsARecreatedSubscription`.
+
+## A delayed commit or read recreated a deleted subscription
+
+**Symptom.** In `delayed-commit-recreates-subscription`, the subscription returned after its `DELETE`, and retained its sink for good.
+
+**Fix.** The gateway first opens a subscription without creating it. If it is absent, the creation passes the same check as a deletion, and carries the same token.
+A gateway fetches the time of its own deletion before it answers, so the next request on that connection is admitted whatever the controllers' latency.
+
+**Cost.** Two more round trips for a creation, one for a deletion, and a component of `GetSubscription`. A connection that was idle during the deletion, or an election, gets one 503 when it creates the subscription.
+
+**Test.** `DelayedRequestTest.requestThatADeletionHasOvertakenCreatesNoSubscription`.

@@ -44,3 +44,12 @@ The attempt also lets periodic `GET`s starve a slow upload. It was undone, becau
 **A third attempt removed the silent duplicate.** If the renumbered events arrived first, the delayed request saved its last records again, and only its unread answer had the conflict. The gateway now first compares the used numbers of a request that may
 precede a `GET`, and on a conflict saves none of it. That costs a second comparison of such a retry, and one 503 before the 409. If the delayed request arrives first, it is still saved, and the client's next request gets `SEQUENCE_CONFLICT`.
 The test is `DelayedRequestTest.requestThatRenumberedEventsHaveOvertakenSavesNothing`.
+
+## Why a `GET` cannot fence the network
+
+Let a connection be idle from t0, a `GET` on another one be answered at t1, and a `POST` arrive on the first at t2. In run A the client wrote it before t1, and in run B after t1.
+The gateways receive the same bytes at the same times, so they save it in both runs or in neither. The `GET` cannot wait for it, because at t1 a third run, in which it is never sent, looks the same.
+
+A `GET` that fences must therefore refuse every `POST` whose connection was last written before it. If a monitor's `GET`s are more frequent than one round trip and upload of the producer,
+that is every attempt, and the producer never saves an event although nothing fails. Monitor and producer may share a credential, so their `GET`s cannot be told apart either.
+Fencing thus needs a request that states that intent, which is `PUT`.

@@ -19,3 +19,13 @@
 An attempt exempted each declared name that never had a session and ends in a digit, as the name of a partition does. The case passed, and `ProducerSetTest.aProducerThatNeverConnectsIsRemoved` never closed its windows: `producers: 120` gives servers the same names. It was undone.
 
 A narrower rule was considered and not built: exempt such a name only while no name with the same prefix has opened as an ordinary producer. It would spare `producers: 120`, but with the servers `[east-0, west-0]`, one that never connects would hold every window open.
+
+## Why no fix exists
+
+Take the case's pipeline file, with a finite `session_timeout`. `web` stays connected and seals a window W, and `east-0` sends nothing.
+
+1. In run A, `east-0` is a server that has died before its first connection. Half of the members are not most, so promise 8 requires that W's result is delivered at some time T.
+2. Run B has the same messages, delays and random choices up to T. There `east-0` is a partition with a record of W, and its import starts after T. Only that command names the topic and the brokers, so no node can ask Kafka earlier.
+3. Every node has the same state at T in both runs, so B also delivers W without that record. Promises 2 and 4 forbid a second result, and promise 3 requires that the record is refused.
+
+A longer timeout only moves T. An import that stopped instead of writing dead letters would leave the same result. The runs differ only if the operator says so beforehand, with `session_timeout: never` or by starting the import.

@@ -20,3 +20,13 @@
 The controllers remove only names that the caller may write as. The location includes the bootstrap servers, because clusters from one template can share an id. A truncated topic keeps its id, and an old import that a
 service manager restarts would remove the new one's producers, so that case is left to the operator. The cost is a new call, and a component of `ReserveProducer` and `ProducerInputs`; the start waits for the old logs to close.
 The test is `KafkaRetentionTest.importOfARecreatedTopicRemovesOnlyTheProducersOfTheDeletedOne`.
+
+## Why the old prefix cannot be removed in general
+
+The import of the topic `old` saves a record of a window W and is killed. The import of `new` then seals W. Both topics still exist.
+
+1. In run A, the old import never returns. A fix must deliver W's result at some time T.
+2. Run B equals A up to T, in Kafka too. Then another record of W is appended to `old`, and its import restarts. That partition has not sealed W, so its record is not late.
+3. No process can tell the runs apart before T, so B delivers W without that record. That breaks promise 3, since no operator has removed the partition and promise 8 exempts it from timeouts.
+
+Only evidence that excludes B permits a removal: an operator's command, or the deletion of the topic. The argument does not cover a new prefix for the same, truncated topic, or an old topic that is deleted without a successor of its name. No removal was built for those.

@@ -11,9 +11,18 @@ before the position is read. Cursor keys and consumer groups are unchanged. If K
 
 **Rejected.** A new id only for hyphenated names: fencing their earlier id would stop the connector that still uses it.
 
-**Limit.** Two imports of one topic still fence each other if their source and prefix join to the same text, as `a-b` without a prefix and `a` with `b-`.
-They share a consumer group, whose offsets neither can claim. `joined-import-names-collide` is expected to fail.
-
 **Cost.** One more producer initialization at each start.
 
 **Tests.** `KafkaExportTest.exportsWhoseNamesJoinToTheSameTextRunConcurrently`, `.abortsTheOpenTransactionOfAnEarlierRelease`, `.continuesWithAPermissionForOnlyTheReleasedTransactionalId`.
+
+## Two imports shared a consumer group
+
+**Symptom.** In `joined-import-names-collide`, the source `a-b` without a prefix and the source `a` with `b-` imported one topic. The second import fenced the first, and then stopped at its offsets.
+
+**Fix.** Each committed offset names its source. Before it fences anything, an import that finds another source's offsets selects a group and a transactional id with a suffix. It keeps them while that group has offsets.
+
+**Rejected.** A new group for every import would need a migration of all offsets, and break monitoring and ACLs that name a group.
+
+**Cost.** One or two more calls at each start. If both imports start before either has committed, they fence each other until a restart. An earlier release's offsets go to the first import that accepts them.
+
+**Test.** `KafkaImportNamesTest.importsWhoseNamesJoinToTheSameTextRunConcurrently`.

@@ -26,6 +26,7 @@ import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
+import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.id.LogPosition;
@@ -50,7 +51,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -324,24 +324,14 @@ public final class AdminClient {
     return sendCall(new DeleteSubscription(sink, name, null));
   }
 
-  /**
-   * As {@link #deleteSubscription(String, String)}, for a request that its own retry may have
-   * overtaken. Fails with UNAVAILABLE unless {@code isSentAfterDeletion} accepts a lower bound of
-   * the time since the last deletion of {@code name}.
-   */
-  public CompletableFuture<Done> deleteSubscription(
-      String sink, String name, Predicate<Duration> isSentAfterDeletion) {
-    return sendCall(new GetLastDeletion(sink, name))
-        .thenCompose(
-            last -> {
-              if (!isSentAfterDeletion.test(Duration.ofNanos(last.ageNanos()))) {
-                throw new ControlException(
-                    ControlException.Code.UNAVAILABLE,
-                    "the request may have been sent before subscription '%s' was last deleted; repeat the request"
-                        .formatted(name));
-              }
-              return sendCall(new DeleteSubscription(sink, name, last.token()));
-            });
+  /** Fails with UNAVAILABLE unless {@code deletionToken} is that of {@link #getLastDeletion}. */
+  public CompletableFuture<Done> deleteSubscription(String sink, String name, long deletionToken) {
+    return sendCall(new DeleteSubscription(sink, name, deletionToken));
+  }
+
+  /** Returns when the deletion of the subscription {@code name} was last requested. */
+  public CompletableFuture<LastDeletion> getLastDeletion(String sink, String name) {
+    return sendCall(new GetLastDeletion(sink, name));
   }
 
   private static PollResult<ClusterStatus> checkReadiness(ClusterStatus status) {

@@ -143,6 +143,12 @@ public final class SealflowClient implements AutoCloseable {
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */
   public CompletableFuture<SinkConsumer> openConsumer(ConsumerOptions options) {
+    return openConsumer(options, SubscriptionCreation.ALWAYS);
+  }
+
+  /** As {@link #openConsumer(ConsumerOptions)}, with a condition for creating a subscription. */
+  public CompletableFuture<SinkConsumer> openConsumer(
+      ConsumerOptions options, SubscriptionCreation creation) {
     // Nodes close the connection of such a reader without a reply, which looks like an outage.
     if (principal != null && !principal.hasRole(Principal.Role.CONSUMER)) {
       return CompletableFuture.failedFuture(
@@ -153,7 +159,7 @@ public final class SealflowClient implements AutoCloseable {
     }
     return consumerCalls.trackResult(
         submit(() -> getService(SinkConsumers.class, this::createConsumers))
-            .thenCompose(consumers -> consumers.open(options))
+            .thenCompose(consumers -> consumers.open(options, creation))
             .thenApply(consumer -> consumer.failOnRefusal(refusal, consumerCalls)));
   }
 

@@ -58,6 +58,10 @@ public final class SinkConsumers {
 
   /** Opens a consumer. Fails with INVALID_CURSOR unless the cluster has the cursor's history. */
   public CompletableFuture<SinkConsumer> open(ConsumerOptions options) {
+    return open(options, SubscriptionCreation.ALWAYS);
+  }
+
+  CompletableFuture<SinkConsumer> open(ConsumerOptions options, SubscriptionCreation creation) {
     CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<SinkConsumer> consumer =
         start
@@ -66,7 +70,8 @@ public final class SinkConsumers {
             .thenCompose(done -> validateOptions(options))
             .thenCompose(
                 valid ->
-                    openSubscription(valid).thenCompose(committer -> openSink(valid, committer)));
+                    openSubscription(valid, creation)
+                        .thenCompose(committer -> openSink(valid, committer)));
     // The chain is complete before this, so all of it runs on the event loop.
     loop.execute(() -> start.complete(null));
     return consumer;
@@ -155,7 +160,7 @@ public final class SinkConsumers {
   }
 
   private CompletableFuture<@Nullable SubscriptionCommitter> openSubscription(
-      ConsumerOptions options) {
+      ConsumerOptions options, SubscriptionCreation creation) {
     String sink = resolveSink(options).name();
     String name = options.subscription();
     CompletableFuture<@Nullable SubscriptionCommitter> committer = new CompletableFuture<>();
@@ -167,7 +172,8 @@ public final class SinkConsumers {
           name,
           () ->
               controllers.call(
-                  new GetSubscription(sink, name, expiry == null),
+                  new GetSubscription(
+                      sink, name, expiry == null && creation.isAllowed(), creation.deletionToken()),
                   options.timeout(),
                   subscription ->
                       committer.complete(

@@ -2,6 +2,8 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.SubscriptionCreation;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** For a gateway, a request on an idle connection equals one that the network has delayed. */
 class DelayedRequestTest {
@@ -60,6 +64,36 @@ class DelayedRequestTest {
     assertThat(status).isEqualTo(503);
     assertThat(delayed.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);
     assertThat(hasSubscription()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PUT," + SUBSCRIPTION, "GET,/v1/sinks/events?subscription=report"})
+  void requestThatADeletionHasOvertakenCreatesNoSubscription(String method, String path)
+      throws Exception {
+    assertThat(successor.send("PUT", SUBSCRIPTION, "").status()).isEqualTo(200);
+    assertThat(successor.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);
+
+    int status = delayed.send(method, path, "").status();
+
+    assertThat(
+            pipeline.client.openConsumer(
+                ConsumerOptions.of("events").withSubscription("report"),
+                SubscriptionCreation.NEVER))
+        .failsWithin(DeployedPipeline.TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("no subscription");
+    assertThat(status).isEqualTo(503);
+    assertThat(delayed.send(method, path, "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void connectionThatDeletedASubscriptionCreatesItAgainForAllConnections() throws Exception {
+    for (int round = 0; round < 20; round++) {
+      assertThat(successor.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);
+      assertThat(successor.send("PUT", SUBSCRIPTION, "").status()).isEqualTo(200);
+    }
+
+    assertThat(delayed.get("/v1/sinks/events?subscription=report").status()).isEqualTo(200);
   }
 
   @Test

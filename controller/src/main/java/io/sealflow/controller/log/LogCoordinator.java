@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's side of written logs: opens, rolls, recovers, repairs and balances them. */
 public final class LogCoordinator implements LogCloser {
@@ -179,7 +180,7 @@ public final class LogCoordinator implements LogCloser {
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
-    checkOwner(request);
+    checkOwner(request.source(), request.producer(), request.owner());
     if (request.requiresMembership()) {
       admission.requireMembership(request.source(), request.producer());
     }
@@ -200,6 +201,7 @@ public final class LogCoordinator implements LogCloser {
   private void handleAgeQuery(
       LogRequests.GetOpeningAges request, IncomingCall<LogRequests.OpeningAges> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    checkOwner(request.source(), request.producer(), null);
     long termAgeNanos = context.getLoop().getMonotonicNanos() - termStartNanos;
     call.reply(
         metadata.getProducers(TopologyLookup.findSource(metadata, request.source())).stream()
@@ -210,10 +212,10 @@ public final class LogCoordinator implements LogCloser {
             .orElse(new LogRequests.OpeningAges(termAgeNanos, termAgeNanos)));
   }
 
-  private void checkOwner(LogRequests.JoinSource request) {
-    int source = TopologyLookup.findSource(metadata, request.source());
-    String owner = ProducerInputs.getRecord(metadata, source, request.producer()).owner();
-    if (owner != null && !owner.equals(request.owner())) {
+  private void checkOwner(String sourceName, String producer, @Nullable String opener) {
+    int source = TopologyLookup.findSource(metadata, sourceName);
+    String owner = ProducerInputs.getRecord(metadata, source, producer).owner();
+    if (owner != null && !owner.equals(opener)) {
       throw new ControlException(
           ControlException.Code.INVALID_REQUEST,
           "the name is reserved for %s; choose another producer name, or release this one with `sealflow producers remove`"

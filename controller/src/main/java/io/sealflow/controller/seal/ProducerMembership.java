@@ -267,7 +267,8 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   private @Nullable ExternalInput findExternalInput(SourceProgress source, String producer) {
-    return ProducerInputs.getRecord(metadata, source.getIndex(), producer).externalInput();
+    ProducerInputs inputs = ProducerInputs.getRecord(metadata, source.getIndex(), producer);
+    return inputs.owner() == null ? null : inputs.externalInput();
   }
 
   private void addRequest(Name name, Request request) {
@@ -389,7 +390,8 @@ public final class ProducerMembership implements ProducerAdmission {
     ProducerInputs inputs = ProducerInputs.getRecord(metadata, name.source(), name.producer());
     transaction.require(inputs.getKey());
     if (inputs.owner() != null) {
-      transaction.put(inputs.withOwner(null, null));
+      // The input remains, so that a restarted import detects that its topic was recreated.
+      transaction.put(inputs.withOwner(null, inputs.externalInput()));
     }
   }
 

@@ -104,7 +104,8 @@ public final class ProducerService {
         new InputHistory(
             stored.revision(),
             stored.inputs(),
-            stored.writerId() != 0 && stored.lastSequence() == state.lastSequence()));
+            stored.writerId() != 0 && stored.lastSequence() == state.lastSequence()),
+        stored.externalInput());
   }
 
   private Done storeInputs(StoreInputs request, Transaction transaction) {

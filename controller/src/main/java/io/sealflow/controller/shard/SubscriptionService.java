@@ -88,6 +88,7 @@ public final class SubscriptionService {
       throw createNotFound(request.name());
     }
     TopologyLookup.validateName("subscription", request.name());
+    checkDeletionToken(request.sink(), request.name(), request.expectedToken());
     if (metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, sink, SinkSubscription.class).size()
         >= MAX_SUBSCRIPTIONS_PER_SINK) {
       throw new ControlException(
@@ -186,16 +187,19 @@ public final class SubscriptionService {
     return RecordKey.ofSubscription(TopologyLookup.findSink(metadata, sink), name);
   }
 
-  private void handleDeletion(
-      LeaderContext context, DeleteSubscription request, LeaderContext.IncomingCall<Done> call) {
-    RecordKey key = getKey(request.sink(), request.name());
-    Long expectedToken = request.expectedToken();
-    if (expectedToken != null && expectedToken != deletions.getDeletionNanos(key)) {
+  private void checkDeletionToken(String sink, String name, @Nullable Long expectedToken) {
+    if (expectedToken != null && expectedToken != deletions.getDeletionNanos(getKey(sink, name))) {
       throw new ControlException(
           Code.UNAVAILABLE,
           "subscription '%s' may have been deleted since the request was sent; repeat the request"
-              .formatted(request.name()));
+              .formatted(name));
     }
+  }
+
+  private void handleDeletion(
+      LeaderContext context, DeleteSubscription request, LeaderContext.IncomingCall<Done> call) {
+    RecordKey key = getKey(request.sink(), request.name());
+    checkDeletionToken(request.sink(), request.name(), request.expectedToken());
     deletions.recordDeletion(key, context.getLoop().getMonotonicNanos());
     CallTransactions.commitAndReply(
         context.getStore(),

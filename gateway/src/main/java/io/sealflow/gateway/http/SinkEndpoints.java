@@ -36,6 +36,7 @@ final class SinkEndpoints {
 
   private final SinkOutages outages = new SinkOutages(READ_TIMEOUT);
   private final SealflowClient client;
+  private final SubscriptionChanges subscriptions;
   private final MemoryPool memory;
   private final FailFastSemaphore controllerPermits;
 
@@ -43,6 +44,7 @@ final class SinkEndpoints {
     this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;
+    subscriptions = new SubscriptionChanges(client);
   }
 
   void readRecords(Request request, String sink) throws IOException, InterruptedException {
@@ -50,7 +52,7 @@ final class SinkEndpoints {
     Duration wait = Duration.ofMillis(request.getNumber("wait_ms", 0, MAX_WAIT_MILLIS));
     request.requireConsumerRole();
     ConsumerOptions options =
-        resolveStart(createOptions(request, sink, request.getParameter("subscription")));
+        resolveStart(request, createOptions(request, sink, request.getParameter("subscription")));
     // Time in the queue counts, so that the waits of abandoned reads do not add up.
     long waitEndNanos = System.nanoTime() + wait.minus(request.getAge()).toNanos();
     SinkRead read = new SinkRead(request, options, limit, waitEndNanos);
@@ -65,17 +67,9 @@ final class SinkEndpoints {
   }
 
   /** Does the part of an opening that may wait for the controllers, which needs no memory. */
-  private ConsumerOptions resolveStart(ConsumerOptions options) {
+  private ConsumerOptions resolveStart(Request request, ConsumerOptions options) {
     try (var _ = options.subscription() == null ? null : controllerPermits.acquirePermit()) {
-      Cursor start =
-          client
-              .openConsumer(options)
-              .thenApply(
-                  consumer -> {
-                    consumer.close();
-                    return consumer.getCursor();
-                  })
-              .join();
+      Cursor start = subscriptions.findStart(request, options);
       return options.subscription() == null && options.cursor() == null
           ? options
           : ConsumerOptions.of(options.sink()).withCursor(start);
@@ -179,7 +173,7 @@ final class SinkEndpoints {
       } catch (CompletionException failure) {
         // A request that overlaps its own retry is no second consumer.
         if (!(failure.getCause() instanceof ConsumerException)
-            || !isCommitted(sink, name, consumer.getCursor())) {
+            || !isCommitted(request, sink, name, consumer.getCursor())) {
           throw failure;
         }
       }
@@ -189,24 +183,20 @@ final class SinkEndpoints {
 
   void deleteSubscription(Request request, String sink, String name) throws IOException {
     request.requireConsumerRole();
-    client
-        .getAdminClient()
-        .deleteSubscription(
-            sink, name, age -> request.isSentAfter(System.nanoTime() - age.toNanos()))
-        .join();
+    subscriptions.deleteSubscription(request, sink, name);
     request.sendJson(200, Map.of());
   }
 
-  private boolean isCommitted(String sink, String name, Cursor cursor) {
+  private boolean isCommitted(Request request, String sink, String name, Cursor cursor) {
     try (SinkConsumer consumer =
-        client.openConsumer(ConsumerOptions.of(sink).withSubscription(name)).join()) {
+        subscriptions.openConsumer(request, ConsumerOptions.of(sink).withSubscription(name))) {
       return consumer.getCursor().equals(cursor);
     }
   }
 
   private SinkConsumer openConsumer(Request request, String sink, @Nullable String subscription) {
     request.requireConsumerRole();
-    return client.openConsumer(createOptions(request, sink, subscription)).join();
+    return subscriptions.openConsumer(request, createOptions(request, sink, subscription));
   }
 
   private static ConsumerOptions createOptions(

@@ -3,6 +3,7 @@ package io.sealflow.gateway.kafka;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -30,19 +31,23 @@ final class ImportStart {
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
   private final String deadLetterTopic;
+  private final ExternalInput currentInput;
   private @Nullable Set<String> deadLetterOrigins;
 
   ImportStart(
       KafkaClients kafka,
       TopicIdentity identity,
       Consumer<byte[], byte[]> reader,
+      String source,
       String deadLetterTopic) {
     this.deadLetterTopic = deadLetterTopic;
     this.reader = reader;
+    currentInput = identity.getExternalInput();
     var groupOffsets = new GroupOffsets(reader, new TopicPartition(deadLetterTopic, 0));
     committedOffsets = groupOffsets.readOffsets();
     groupOffsets.deleteNonce(kafka);
     committedOffsets.values().forEach(identity::checkLabel);
+    ImportGroups.checkSource(committedOffsets.values(), source);
   }
 
   boolean hasCommittedOffsets() {
@@ -121,6 +126,19 @@ final class ImportStart {
   void checkNameUnused(TopicPartition partition, long minLastSequence) {
     if (minLastSequence >= 0 && !committedOffsets.containsKey(partition)) {
       findStart(partition, minLastSequence);
+    }
+  }
+
+  /**
+   * Throws if the name of {@code partition} has imported a deleted topic of the same name, even
+   * without using a sequence number. An import under another prefix may read the new topic.
+   */
+  void checkTopicNotRecreated(TopicPartition partition, @Nullable ExternalInput lastInput) {
+    if (currentInput.replaces(lastInput) && !committedOffsets.containsKey(partition)) {
+      throw new IllegalStateException(
+          ("the producer for %s has imported a topic that was recreated since, and the consumer"
+                  + " group '%s' has no offset there. To import the new topic, %s")
+              .formatted(partition, reader.groupMetadata().groupId(), NEW_PREFIX_ADVICE));
     }
   }
 

@@ -58,13 +58,12 @@ public final class KafkaImporter {
 
   /** Imports until the thread is interrupted or an error occurs. */
   public void run() throws InterruptedException, ExecutionException {
-    ProducerOptions first = optionsOfPartition.apply(0);
-    String importId =
-        String.join("-", "sealflow", client.getClusterId(), first.source(), first.name(), topic);
     if (!kafka.hasTopic(topic)) {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
     kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(deadLetterTopic));
+    String importId =
+        ImportGroups.selectGroup(kafka, client.getClusterId(), optionsOfPartition.apply(0), topic);
     // Imports that share the offsets of one group and topic must fence each other.
     var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
@@ -114,7 +113,7 @@ public final class KafkaImporter {
             .toList();
     if (!added.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
-      ImportStart starts = new ImportStart(kafka, identity, reader, deadLetterTopic);
+      ImportStart starts = new ImportStart(kafka, identity, reader, getSource(), deadLetterTopic);
       Map<TopicPartition, Producer> producers =
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
@@ -163,6 +162,7 @@ public final class KafkaImporter {
     descriptions.forEach(
         (partition, future) -> {
           ProducerDescription description = future.join();
+          starts.checkTopicNotRecreated(partition, description.externalInput());
           if (description.isMember() && !description.hasSessionTimeout()) {
             membersWithoutTimeout.add(partition);
           } else {
@@ -204,6 +204,10 @@ public final class KafkaImporter {
     return "the import of the Kafka topic '" + topic + "'";
   }
 
+  private String getSource() {
+    return optionsOfPartition.apply(0).source();
+  }
+
   private void reserveNames(TopicIdentity identity, Map<TopicPartition, Producer> producers) {
     producers.entrySet().stream()
         .map(entry -> reserveName(identity, entry.getKey(), entry.getValue()))
@@ -233,7 +237,8 @@ public final class KafkaImporter {
         (partition, target) ->
             offsets.put(
                 partition,
-                identity.labelOffset(target.getPosition(), target.getLastSavedSequence())));
+                identity.labelOffset(
+                    target.getPosition(), getSource(), target.getLastSavedSequence())));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

@@ -53,8 +53,9 @@ final class TopicIdentity {
   }
 
   /** Returns {@code position} as it is committed, with an {@link OffsetLabel} as its metadata. */
-  OffsetAndMetadata labelOffset(OffsetAndMetadata position, long lastSavedSequence) {
-    return new OffsetLabel(id.toString(), Math.min(lastSavedSequence, position.offset() - 1))
+  OffsetAndMetadata labelOffset(OffsetAndMetadata position, String source, long lastSavedSequence) {
+    return new OffsetLabel(
+            id.toString(), source, Math.min(lastSavedSequence, position.offset() - 1))
         .attachTo(position);
   }
 

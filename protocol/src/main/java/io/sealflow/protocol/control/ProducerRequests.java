@@ -28,13 +28,15 @@ public final class ProducerRequests implements MessageCatalog {
    * @param lastSequence the last saved sequence number; for a member, only a lower bound
    * @param sealedBefore the time before which a new session starts with all keys sealed; for a
    *     member, only a lower bound
+   * @param externalInput that of the name's last reservation, even if it has been released
    */
   public record ProducerDescription(
       boolean isMember,
       boolean hasSessionTimeout,
       long lastSequence,
       long sealedBefore,
-      InputHistory history) {}
+      InputHistory history,
+      @Nullable ExternalInput externalInput) {}
 
   /**
    * The inputs of a name, oldest first.

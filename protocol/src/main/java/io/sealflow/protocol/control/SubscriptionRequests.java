@@ -16,10 +16,18 @@ public final class SubscriptionRequests implements MessageCatalog {
   /**
    * Returns a subscription. If it is absent, creates it at the oldest retained entries with
    * revision 0, or fails with NOT_FOUND if {@code create} is false.
+   *
+   * @param expectedToken unless it is null or the current {@link LastDeletion#token}, a creation
+   *     fails with UNAVAILABLE
    */
   @MessageType(id = 211, senders = Role.CONSUMER)
-  public record GetSubscription(String sink, String name, boolean create)
+  public record GetSubscription(
+      String sink, String name, boolean create, @Nullable Long expectedToken)
       implements ControlRequest<SinkSubscription> {
+    public GetSubscription(String sink, String name, boolean create) {
+      this(sink, name, create, null);
+    }
+
     @Override
     public Class<SinkSubscription> getReplyType() {
       return SinkSubscription.class;

@@ -43,7 +43,10 @@ public final class LogRequests implements MessageCatalog {
     }
   }
 
-  /** Returns the ages that {@link JoinSource} would, without adding a member. */
+  /**
+   * Returns the ages that {@link JoinSource} would, without adding a member. Fails with
+   * INVALID_REQUEST if the name is reserved.
+   */
   @MessageType(id = 309, senders = Principal.Role.PRODUCER)
   public record GetOpeningAges(String source, String producer)
       implements ControlRequest<OpeningAges> {
