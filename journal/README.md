@@ -268,6 +268,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [The check of waiting records was unsound, and refused ordinary edits](bug-waiting-record-paths.md)
 - [A threshold that lost its order could not be planned, or was not monotone](bug-removed-order.md)
 - [A removed filter ran before its guard](bug-removed-filter-guard.md)
+- [A moved map or an overflowing filter ran before its guard](bug-unguarded-values.md)
 - [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
 - [Values of earlier versions reached a threshold placed `none`](bug-earlier-value-ranges.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)

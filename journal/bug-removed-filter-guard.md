@@ -10,8 +10,4 @@
 
 **Cost.** The change is refused if no such position exists. A guard that can be null does not guard the later operands of the same `AND`.
 
-**Still open.** The paths do not describe arithmetic overflows, so a moved condition can still report one for a record that its guard drops (`removed-filter-overflows-before-its-guard`). Treating overflows like divisions was rejected without a trial: nearly all arithmetic can overflow, so merging two ordinary filters would be refused whenever the first can be null.
-
-**Test.** `EditedBuiltInsTest.conditionThatCanFailStaysBehindItsGuard`.
-
-**Open.** An independent, model-run test of this fix found that the earlier expression of a moved map runs before its guard, because `PathDifference` compares only the guards of conditions. `moved-map-runs-before-its-guard` is expected to fail. No further fix has been tried.
+This fix left out [maps and overflows](bug-unguarded-values.md).

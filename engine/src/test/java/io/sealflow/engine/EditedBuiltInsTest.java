@@ -94,6 +94,46 @@ class EditedBuiltInsTest {
     assertThat(test.drainAndRead("errors")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          valid: {type: filter, input: unique, where: value <> 10}; last: {type: map, input: valid, add: {fee: 900 / (value - 10)}} | fees: {type: map, input: unique, add: {fee: 900 / value}}; last: {type: filter, input: fees, where: value <> 10}
+          valid: {type: filter, input: unique, where: value <> 10}; last: {type: map, input: valid, add: {fee: (100 - value) * 9223372036854775807}} | fees: {type: map, input: unique, add: {fee: (100 - value) * 9223372036854775807}}; last: {type: filter, input: fees, where: value <> 10}
+          valid: {type: filter, input: unique, where: value <> 10}; last: {type: filter, input: valid, where: (100 - value) * 9223372036854775807 < 1} | last: {type: filter, input: unique, where: value <> 10}
+          valid: {type: filter, input: unique, where: CASE WHEN value > 10 THEN true END}; last: {type: filter, input: valid, where: (100 - value) * 9223372036854775807 < 1} | last: {type: filter, input: unique, where: CASE WHEN value > 10 THEN true END AND (100 - value) * 9223372036854775807 < 1}
+          valid: {type: filter, input: unique, where: CASE WHEN value > 10 THEN true END}; last: {type: filter, input: valid, where: (100 - value) * 9223372036854775807 < 1} | last: {type: filter, input: unique, where: CASE WHEN value > 10 THEN true END}
+          """)
+  void movedMapOrOverflowingFilterStaysBehindItsGuard(String previous, String next)
+      throws IOException {
+    PipelineFixture test = startWithRecords(previous, 1);
+
+    test.applyChange(createBundle(next));
+    test.applyChange(createBundle(next + "; other: {type: filter, input: events, where: key > 0}"));
+
+    assertThat(finishAndRead(test, "last"))
+        .hasSize(1)
+        .isEqualTo(finishAndRead(startWithRecords(previous, 1), "last"));
+    assertThat(test.drainAndRead("errors")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900 / value, 900 / value, 1", "value * 2, value * 3, 1", "value * 2, value * 2, 0"})
+  void mapThatMovesBeforeTheOperandsOfItsGuardIsRefusedUnlessItOnlyAddsAnOverflow(
+      String previousExpression, String nextExpression, int refusalCount) {
+    String text =
+        "rates: {type: lookup, input: %s, on: [value], table: first.csv, fields: {value: int64, fee: int64}}; valid: {type: filter, input: rates, where: fee > 0}; prices: {type: map, input: %s, add: {price: %s}}; last: {type: map, input: %s, select: {price: price}}";
+    PipelineFixture test =
+        startWithRecords(text.formatted("unique", "valid", previousExpression, "prices"), 1);
+
+    assertThat(
+            test.analyzeChange(
+                    createBundle(text.formatted("prices", "unique", nextExpression, "valid")))
+                .getRefusals())
+        .hasSize(refusalCount);
+  }
+
   @Test
   void acceptedReaderAppliesOnlyTheNewDefinitions() throws IOException {
     String text =

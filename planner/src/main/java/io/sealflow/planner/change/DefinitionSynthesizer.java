@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * that has their operands. The search is greedy, and {@link DelayedValueComparison} verifies it.
  */
 final class DefinitionSynthesizer {
-  /** Bounds the candidates that are evaluated for one record version. */
+  /**
+   * Bounds the candidates that are evaluated in each of the two searches for one record version.
+   */
   private static final int MAX_CANDIDATE_COUNT = 2000;
 
   /** Bounds an expression into which those of several maps are inlined. */
@@ -45,7 +49,6 @@ final class DefinitionSynthesizer {
   private final DelayedValues initialValues;
 
   private Map<String, List<EarlierDefinition>> definitions;
-  private int candidateCount;
   private int nodeCount;
 
   /** Prepares the search for the range of record versions that ends with {@code version}. */
@@ -66,20 +69,33 @@ final class DefinitionSynthesizer {
 
   /** Returns the earlier definitions of all components. No reader's distance has grown. */
   Map<String, List<EarlierDefinition>> synthesizeDefinitions() {
+    applyImprovements(this::findEdits, PathDifference::getDistance);
+    applyImprovements(this::findGuardEdits, PathDifference::countMissingGuards);
+    return definitions;
+  }
+
+  private void applyImprovements(
+      Function<List<PathDifference>, Stream<Map<String, EarlierDefinition>>> findCandidates,
+      ToIntFunction<PathDifference> getCost) {
+    int candidateCount = 0;
     for (boolean hasImproved = true; hasImproved; ) {
       List<PathDifference> differences = compareReaders(definitions);
       hasImproved = false;
-      for (Map<String, EarlierDefinition> edit : findEdits(differences)) {
+      List<Map<String, EarlierDefinition>> edits =
+          findCandidates
+              .apply(differences)
+              .filter(edit -> edit.keySet().stream().allMatch(canHaveDefinitions))
+              .toList();
+      for (Map<String, EarlierDefinition> edit : edits) {
         Map<String, List<EarlierDefinition>> candidate = applyEdit(edit);
         if (candidateCount++ < MAX_CANDIDATE_COUNT
-            && isImprovement(differences, compareReaders(candidate))) {
+            && isImprovement(differences, compareReaders(candidate), getCost)) {
           definitions = candidate;
           hasImproved = true;
           break;
         }
       }
     }
-    return definitions;
   }
 
   /** Returns the differences at the compared readers, and then those at the added ones. */
@@ -99,24 +115,28 @@ final class DefinitionSynthesizer {
         .toList();
   }
 
-  private static boolean isImprovement(List<PathDifference> previous, List<PathDifference> next) {
+  private static boolean isImprovement(
+      List<PathDifference> previous,
+      List<PathDifference> next,
+      ToIntFunction<PathDifference> getCost) {
     boolean hasDecreased = false;
     for (int index = 0; index < previous.size(); index++) {
-      if (next.get(index).getDistance() > previous.get(index).getDistance()) {
+      int costComparison =
+          Integer.compare(
+              getCost.applyAsInt(next.get(index)), getCost.applyAsInt(previous.get(index)));
+      if (costComparison > 0 || next.get(index).getDistance() > previous.get(index).getDistance()) {
         return false;
       }
-      hasDecreased |= next.get(index).getDistance() < previous.get(index).getDistance();
+      hasDecreased |= costComparison < 0;
     }
     return hasDecreased;
   }
 
-  private List<Map<String, EarlierDefinition>> findEdits(List<PathDifference> differences) {
+  private Stream<Map<String, EarlierDefinition>> findEdits(List<PathDifference> differences) {
     return differences.stream()
         .filter(difference -> !difference.hasUnpairedPaths())
         .flatMap(difference -> difference.pairs().stream())
-        .flatMap(this::findEdits)
-        .filter(edit -> edit.keySet().stream().allMatch(canHaveDefinitions))
-        .toList();
+        .flatMap(this::findEdits);
   }
 
   /**
@@ -138,6 +158,49 @@ final class DefinitionSynthesizer {
       }
     }
     return edits.stream();
+  }
+
+  private Stream<Map<String, EarlierDefinition>> findGuardEdits(List<PathDifference> differences) {
+    return differences.stream()
+        .flatMap(difference -> difference.unguardedValues().stream())
+        .flatMap(this::findGuardEdits);
+  }
+
+  /** Repeats a guard before {@code value}, or else moves the condition that contains it. */
+  private Stream<Map<String, EarlierDefinition>> findGuardEdits(
+      PathDifference.UnguardedValue value) {
+    List<Step> steps = value.path().steps();
+    List<Map<String, EarlierDefinition>> edits = new ArrayList<>();
+    for (Value guard : value.missingGuards()) {
+      steps.reversed().forEach(step -> addCondition(step, guard).ifPresent(edits::add));
+    }
+    value.findCondition().ifPresent(condition -> edits.addAll(moveCondition(steps, condition)));
+    return edits.stream();
+  }
+
+  /**
+   * Returns an edit for each position in {@code steps} that has the operands of {@code condition}.
+   */
+  private List<Map<String, EarlierDefinition>> moveCondition(List<Step> steps, Value condition) {
+    Map<String, EarlierDefinition> removal = removeCondition(steps, condition);
+    List<Map<String, EarlierDefinition>> edits = new ArrayList<>();
+    for (Step step : steps) {
+      Step target =
+          new Step(
+              step.component(),
+              removal.getOrDefault(step.component().getName(), step.definition()),
+              step.input(),
+              step.fields());
+      Stream.concat(
+              addCondition(target, condition).stream(), appendToFilter(target, condition).stream())
+          .forEach(
+              addition -> {
+                Map<String, EarlierDefinition> edit = new HashMap<>(removal);
+                edit.putAll(addition);
+                edits.add(edit);
+              });
+    }
+    return edits;
   }
 
   /** Returns an edit for each result of {@code step} that the reader gets as {@code field}. */

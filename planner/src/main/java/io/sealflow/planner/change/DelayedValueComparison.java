@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -258,13 +259,33 @@ final class DelayedValueComparison {
         Stream.concat(
                 Stream.of(reader),
                 cuts.stream().filter(builtIns::contains).map(this::createCutReader))
-            .map(each -> comparePaths(each, values, version))
-            .filter(difference -> difference.getDistance() > 0)
+            .flatMap(each -> describeDifference(each, values, version).stream())
             .findFirst()
-            .ifPresent(difference -> differences.put(reader, difference.describeFirst()));
+            .ifPresent(difference -> differences.put(reader, difference));
       }
     }
     return differences;
+  }
+
+  private Optional<String> describeDifference(Reader reader, DelayedValues values, long version) {
+    PathDifference difference = comparePaths(reader, values, version);
+    if (difference.getDistance() > 0) {
+      return Optional.of(difference.describeFirst());
+    }
+    return difference.unguardedValues().stream()
+            .allMatch(
+                value ->
+                    value.canBeAdded() && isUnguardedInNewPipeline(reader, value.id(), version))
+        ? Optional.empty()
+        : Optional.of("the filters before an expression that can fail");
+  }
+
+  private boolean isUnguardedInNewPipeline(Reader reader, int valueId, long version) {
+    PathDifference difference = comparePaths(reader, describeValues(Map.of(), version), version);
+    return Stream.concat(
+            difference.unguardedValues().stream(),
+            difference.pairs().stream().flatMap(pair -> pair.findUnguardedValues().stream()))
+        .anyMatch(value -> value.id() == valueId);
   }
 
   /** Returns the built-ins of both pipelines before {@code reader}. */

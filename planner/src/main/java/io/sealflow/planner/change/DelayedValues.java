@@ -7,6 +7,7 @@ import io.sealflow.model.LookupTable;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.operators.EarlierDefinition;
+import io.sealflow.operators.expression.ExpressionProperties;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +51,15 @@ final class DelayedValues {
    * @param conditions by id, the conjuncts that a record must satisfy
    * @param failingValues by id, the first evaluation of each value that is computed for each row
    *     that arrives, and that can fail other than by an overflow
+   * @param evaluations the same for the values that can fail in any way
    */
   record Path(
       String origin,
       List<Step> steps,
       Map<String, Value> fields,
       Map<Integer, Value> conditions,
-      Map<Integer, Evaluation> failingValues) {}
+      Map<Integer, Evaluation> failingValues,
+      Map<Integer, Evaluation> evaluations) {}
 
   /**
    * The rows for which a value is computed, by the ids of conditions.
@@ -66,8 +71,15 @@ final class DelayedValues {
   record Evaluation(
       Set<Integer> trueConditions, Set<Integer> nonFalseConditions, @Nullable Integer conditionId) {
     boolean hasGuardsOf(Evaluation other) {
-      return trueConditions.containsAll(other.trueConditions)
-          && nonFalseConditions.containsAll(other.nonFalseConditions);
+      return findMissingGuards(other).isEmpty();
+    }
+
+    /** Returns the ids that only {@code other} has, once for each of the two sets. */
+    List<Integer> findMissingGuards(Evaluation other) {
+      return Stream.concat(
+              other.trueConditions.stream().filter(id -> !trueConditions.contains(id)),
+              other.nonFalseConditions.stream().filter(id -> !nonFalseConditions.contains(id)))
+          .toList();
     }
   }
 
@@ -136,20 +148,28 @@ final class DelayedValues {
           new Value(
               getId(List.of(origin, field.name(), field.type())), field.type(), null, List.of()));
     }
-    return List.of(new Path(origin, List.of(), fields, Map.of(), Map.of()));
+    return List.of(new Path(origin, List.of(), fields, Map.of(), Map.of(), Map.of()));
   }
 
   private Path extendPath(Path path, Step step) {
     Map<Integer, Value> conditions = new LinkedHashMap<>(path.conditions);
     Map<Integer, Evaluation> failingValues = new HashMap<>(path.failingValues);
+    Map<Integer, Evaluation> evaluations = new HashMap<>(path.evaluations);
+    BiConsumer<Expression, Evaluation> addEvaluation =
+        (expression, evaluation) -> {
+          findFailingValues(expression, step.fields, FailingOperations::hasRestrictedDomain)
+              .forEach(id -> failingValues.putIfAbsent(id, evaluation));
+          findFailingValues(expression, step.fields, DelayedValues::canFailForSomeRows)
+              .forEach(id -> evaluations.putIfAbsent(id, evaluation));
+        };
     addConditions(
-        step.definition.inputConditions().get(step.input), step, conditions, failingValues);
-    addConditions(step.definition.condition(), step, conditions, failingValues);
+        step.definition.inputConditions().get(step.input), step, conditions, addEvaluation);
+    addConditions(step.definition.condition(), step, conditions, addEvaluation);
     Set<Integer> guards = Set.copyOf(conditions.keySet());
     Evaluation evaluation = new Evaluation(guards, guards, null);
     step.definition
         .results()
-        .forEach(result -> addEvaluation(result.expression(), step, evaluation, failingValues));
+        .forEach(result -> addEvaluation.accept(result.expression(), evaluation));
     Map<String, Value> fields = new HashMap<>(path.fields);
     Component component = step.definition.applyTo(step.component);
     if (component instanceof Component.Mapping mapping) {
@@ -169,20 +189,20 @@ final class DelayedValues {
       }
     }
     List<Step> steps = Stream.concat(path.steps.stream(), Stream.of(step)).toList();
-    return new Path(path.origin, steps, fields, conditions, failingValues);
+    return new Path(path.origin, steps, fields, conditions, failingValues, evaluations);
   }
 
   private void addConditions(
       @Nullable Expression condition,
       Step step,
       Map<Integer, Value> conditions,
-      Map<Integer, Evaluation> failingValues) {
+      BiConsumer<Expression, Evaluation> addEvaluation) {
     Set<Integer> trueConditions = new HashSet<>(conditions.keySet());
     for (Expression conjunct : splitConjunction(condition).toList()) {
       Value value = describeExpression(conjunct, step.fields);
       var evaluation =
           new Evaluation(Set.copyOf(trueConditions), Set.copyOf(conditions.keySet()), value.id);
-      addEvaluation(conjunct, step, evaluation, failingValues);
+      addEvaluation.accept(conjunct, evaluation);
       conditions.putIfAbsent(value.id, value);
       if (!Expressions.isNullable(conjunct)) {
         trueConditions.add(value.id);
@@ -190,30 +210,29 @@ final class DelayedValues {
     }
   }
 
-  private void addEvaluation(
-      Expression expression,
-      Step step,
-      Evaluation evaluation,
-      Map<Integer, Evaluation> failingValues) {
-    Set<Integer> failingIds = new HashSet<>();
-    addFailingValues(expression, step.fields, failingIds);
-    failingIds.forEach(id -> failingValues.putIfAbsent(id, evaluation));
+  private static boolean canFailForSomeRows(Expression operation) {
+    return ExpressionProperties.canNodeFail(operation)
+        && !Expressions.getFieldNames(operation).isEmpty();
   }
 
   /** An operand that is evaluated only under a condition counts as a part of its parent. */
-  private void addFailingValues(
-      Expression expression, Map<String, Value> fields, Set<Integer> failingValues) {
-    boolean canFail = FailingOperations.hasRestrictedDomain(expression);
+  private Set<Integer> findFailingValues(
+      Expression expression, Map<String, Value> fields, Predicate<Expression> canOperationFail) {
+    Set<Integer> failingValues = new HashSet<>();
+    boolean canFail = canOperationFail.test(expression);
     List<Expression> operands = expression.getOperands();
     for (int index = 0; index < operands.size(); index++) {
-      Set<Integer> guardedValues = new HashSet<>();
-      boolean isGuarded = !FailingOperations.findConditions(expression, index).isEmpty();
-      addFailingValues(operands.get(index), fields, isGuarded ? guardedValues : failingValues);
-      canFail |= !guardedValues.isEmpty();
+      Set<Integer> operandValues = findFailingValues(operands.get(index), fields, canOperationFail);
+      if (FailingOperations.findConditions(expression, index).isEmpty()) {
+        failingValues.addAll(operandValues);
+      } else {
+        canFail |= !operandValues.isEmpty();
+      }
     }
     if (canFail) {
       failingValues.add(describeExpression(expression, fields).id);
     }
+    return failingValues;
   }
 
   /** Returns the value of {@code expression}, which reads {@code fields}. */

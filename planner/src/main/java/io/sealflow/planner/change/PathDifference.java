@@ -14,9 +14,26 @@ import java.util.Set;
  * How two multisets of paths differ in their conditions and in some fields.
  *
  * @param pairs the unequal paths, each with the most similar one of the same origin
+ * @param unguardedValues those of the otherwise equal paths; they do not count in the distance
  * @param hasUnpairedPaths whether the numbers of paths from some origin differ
  */
-record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
+record PathDifference(
+    List<Pair> pairs, List<UnguardedValue> unguardedValues, boolean hasUnpairedPaths) {
+  /**
+   * A value that can fail in {@code path} for a row that the expected path drops first.
+   *
+   * @param missingGuards see {@link DelayedValues.Evaluation#findMissingGuards}
+   * @param canBeAdded whether a change may add such a value without a refusal, because it can only
+   *     overflow or belongs to an added field
+   */
+  record UnguardedValue(Path path, int id, List<Value> missingGuards, boolean canBeAdded) {
+    /** Returns the condition that contains the value; empty for a field. */
+    Optional<Value> findCondition() {
+      return Optional.ofNullable(Objects.requireNonNull(path.evaluations().get(id)).conditionId())
+          .map(path.conditions()::get);
+    }
+  }
+
   /**
    * Two paths of one origin.
    *
@@ -42,6 +59,12 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
     private static int countAddedFailures(Path expected, Path actual) {
       Set<Integer> ids = new HashSet<>(actual.failingValues().keySet());
       ids.removeAll(expected.failingValues().keySet());
+      ids.removeAll(findAddedFieldIds(expected, actual));
+      return ids.size();
+    }
+
+    /** Returns the ids of the added or retyped fields, and of all their operands. */
+    private static Set<Integer> findAddedFieldIds(Path expected, Path actual) {
       Set<Integer> addedFieldIds = new HashSet<>();
       actual
           .fields()
@@ -52,8 +75,7 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
                   addIds(value, addedFieldIds);
                 }
               });
-      ids.removeAll(addedFieldIds);
-      return ids.size();
+      return addedFieldIds;
     }
 
     private static void addIds(Value value, Set<Integer> ids) {
@@ -68,6 +90,29 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
 
     List<Value> findSurplusConditions() {
       return subtractConditions(actual, expected);
+    }
+
+    List<UnguardedValue> findUnguardedValues() {
+      List<UnguardedValue> values = new ArrayList<>();
+      actual
+          .evaluations()
+          .forEach(
+              (id, evaluation) -> {
+                List<Value> guards =
+                    evaluation
+                        .findMissingGuards(expected.evaluations().getOrDefault(id, evaluation))
+                        .stream()
+                        .sorted()
+                        .map(guard -> Objects.requireNonNull(expected.conditions().get(guard)))
+                        .toList();
+                if (!guards.isEmpty()) {
+                  boolean canBeAdded =
+                      !actual.failingValues().containsKey(id)
+                          || findAddedFieldIds(expected, actual).contains(id);
+                  values.add(new UnguardedValue(actual, id, guards, canBeAdded));
+                }
+              });
+      return values;
     }
 
     int getDistance() {
@@ -104,6 +149,7 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
     List<Path> unpairedExpected = new ArrayList<>(expected);
     List<Path> unpairedActual = new ArrayList<>(actual);
     List<Pair> pairs = new ArrayList<>();
+    List<UnguardedValue> unguardedValues = new ArrayList<>();
     for (int maxDistance : new int[] {0, Integer.MAX_VALUE}) {
       unpairedExpected.removeIf(
           path -> {
@@ -115,14 +161,22 @@ record PathDifference(List<Pair> pairs, boolean hasUnpairedPaths) {
                     .filter(pair -> pair.getDistance() <= maxDistance);
             nearest.ifPresent(pair -> unpairedActual.remove(pair.actual));
             nearest.filter(pair -> pair.getDistance() > 0).ifPresent(pairs::add);
+            nearest
+                .filter(pair -> pair.getDistance() == 0)
+                .ifPresent(pair -> unguardedValues.addAll(pair.findUnguardedValues()));
             return nearest.isPresent();
           });
     }
-    return new PathDifference(pairs, !unpairedExpected.isEmpty() || !unpairedActual.isEmpty());
+    return new PathDifference(
+        pairs, unguardedValues, !unpairedExpected.isEmpty() || !unpairedActual.isEmpty());
   }
 
   int getDistance() {
     return hasUnpairedPaths ? Integer.MAX_VALUE : pairs.stream().mapToInt(Pair::getDistance).sum();
+  }
+
+  int countMissingGuards() {
+    return unguardedValues.stream().mapToInt(value -> value.missingGuards.size()).sum();
   }
 
   /** Names one difference; the distance must be positive. */
