@@ -11,6 +11,14 @@ The same happened with one such partition in each of 1,000 short windows, once t
 
 **Cost.** Stored objects count as twice their encoding, so a window with repeated strings can take more scans than before.
 
-**Limit.** Aggregates, custom components with a final output and held output still need the 1,024 partitions of a chunk in memory. Their batches and errors are built for a whole chunk. Dividing those was not tried.
-
 **Test.** `OversizedWindowTest.closeOfLargePartitionsNeedsBoundedMemory`. Both cases passed once.
+
+## Other components
+
+**Symptom.** Aggregates, custom components and held output still needed the 1,024 partitions of a chunk in memory. This followed from the code, and a test then showed it.
+
+**Cause.** The assumption that chunks determine the emitted batches was wrong. Each stream and each component's errors have their own `Rebatcher`, and the encoding depends only on the values.
+
+**Fix.** `PartitionCloser` finishes all partitions of a key range, for every component. The special case for `top` is gone.
+
+**Test.** `LargePartitionCloseTest` compares the encoded batches of results and errors with those of an engine that spills nothing. It replaces the comparison of chunk boundaries in `OversizedWindowTest`.

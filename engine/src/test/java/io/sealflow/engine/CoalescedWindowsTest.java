@@ -114,24 +114,22 @@ class CoalescedWindowsTest {
       return this;
     }
 
-    /** Returns the keys and counts of each call of the finisher. */
+    /** Returns the finished keys and their counts in order. */
     List<List<?>> closePartitions(PartitionSelector selector, boolean isStateRetained) {
-      List<List<?>> chunks = new ArrayList<>();
+      List<List<?>> partitions = new ArrayList<>();
       PartitionCloser.Finisher finisher =
           (slots, keys) -> {
-            List<Object> chunk = new ArrayList<>();
             for (int row = 0; row < keys.rowCount(); row++) {
-              chunk.add(keys.getRow(row));
-              chunk.add(slots.getWords(row)[slots.getOffset(row) + countWord]);
+              partitions.add(
+                  List.of(keys.getRow(row), slots.getWords(row)[slots.getOffset(row) + countWord]));
             }
-            chunks.add(chunk);
           };
       PartitionCloser closer =
           new PartitionCloser(table, SCHEMA.size(), finisher, selector, isStateRetained);
       while (!closer.continueClose()) {
         spillExcess(false);
       }
-      return chunks;
+      return partitions;
     }
   }
 
@@ -169,7 +167,7 @@ class CoalescedWindowsTest {
   /** After three sparse batches, the rows fall into {@code denseSpan}, which few tables cover. */
   @ParameterizedTest
   @ValueSource(longs = {10, 2000, 100_000_000})
-  void closeFinishesTheChunksOfSeparateWindows(long denseSpan) throws IOException {
+  void closeFinishesThePartitionsOfSeparateWindows(long denseSpan) throws IOException {
     Random random = new Random(denseSpan);
     TableFixture separate = new TableFixture(false, Long.MAX_VALUE);
     TableFixture coalesced = new TableFixture(true, LIMIT_BYTES / 4);

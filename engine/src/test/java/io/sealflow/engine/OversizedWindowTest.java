@@ -27,9 +27,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows of which each is several times as large as the memory limit. */
@@ -93,15 +96,12 @@ class OversizedWindowTest {
       measureBytes();
     }
 
-    /** Returns the keys of each call of the finisher. */
+    /** Returns the finished keys in order. */
     List<List<?>> closeMerchants(long endMerchant, boolean hasFinisher, boolean isStateRetained) {
-      List<List<?>> chunks = new ArrayList<>();
+      List<List<?>> finishedKeys = new ArrayList<>();
       PartitionCloser.Finisher finisher =
           (_, keys) ->
-              chunks.add(
-                  LongStream.range(0, keys.rowCount())
-                      .mapToObj(row -> keys.getRow((int) row))
-                      .toList());
+              IntStream.range(0, keys.rowCount()).mapToObj(keys::getRow).forEach(finishedKeys::add);
       PartitionCloser closer =
           new PartitionCloser(
               table,
@@ -112,7 +112,7 @@ class OversizedWindowTest {
       while (!closer.continueClose()) {
         spillExcess(false);
       }
-      return chunks;
+      return finishedKeys;
     }
 
     long getDiskBytes() {
@@ -144,7 +144,7 @@ class OversizedWindowTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"removed", "finished", "retained"})
-  void closeNeedsBoundedMemoryAndFinishesTheSameChunks(String mode) {
+  void closeNeedsBoundedMemoryAndFinishesTheSameKeys(String mode) {
     TableFixture limited = new TableFixture(LIMIT_BYTES).insertKeys();
     TableFixture unlimited = new TableFixture(Long.MAX_VALUE).insertKeys();
     assertThat(unlimited.maxBytes).isGreaterThan(5L * LIMIT_BYTES * WINDOW_COUNT);
@@ -179,20 +179,10 @@ class OversizedWindowTest {
       fixture.spillExcess(true);
     }
     List<Long> merchants = new ArrayList<>();
-    List<Integer> chunkEnds = new ArrayList<>();
     PartitionCloser.Finisher finisher =
-        new PartitionCloser.DivisibleFinisher() {
-          @Override
-          public void finishPartitions(Slots slots, Batch keys) {
-            finishPart(slots);
-            chunkEnds.add(merchants.size());
-          }
-
-          @Override
-          public void finishPart(Slots slots) {
-            for (int row = 0; row < slots.getCount(); row++) {
-              merchants.add(Long.valueOf(String.valueOf(slots.getObject(row, object)).strip()));
-            }
+        (slots, _) -> {
+          for (int row = 0; row < slots.getCount(); row++) {
+            merchants.add(Long.valueOf(String.valueOf(slots.getObject(row, object)).strip()));
           }
         };
 
@@ -204,7 +194,6 @@ class OversizedWindowTest {
     }
 
     assertThat(merchants).isEqualTo(LongStream.range(0, 2500).boxed().toList());
-    assertThat(chunkEnds).containsExactly(1024, 2048, 2500);
     assertThat(fixture.maxBytes).isLessThan(3L * LIMIT_BYTES);
   }
 
@@ -225,18 +214,7 @@ class OversizedWindowTest {
       }
     }
     long[] finishedCount = {0};
-    PartitionCloser.Finisher finisher =
-        new PartitionCloser.DivisibleFinisher() {
-          @Override
-          public void finishPartitions(Slots slots, Batch keys) {
-            finishPart(slots);
-          }
-
-          @Override
-          public void finishPart(Slots slots) {
-            finishedCount[0] += slots.getCount();
-          }
-        };
+    PartitionCloser.Finisher finisher = (slots, _) -> finishedCount[0] += slots.getCount();
     List<PartitionCloser> closers = new ArrayList<>();
     for (TableFixture each : fixtures) {
       closers.add(new PartitionCloser(each.table, 3, finisher, PartitionSelector.ALL, false));
@@ -250,6 +228,37 @@ class OversizedWindowTest {
     }
 
     assertThat(finishedCount[0]).isEqualTo(20 * 100 * 50);
+  }
+
+  /** A window triples at 16,384 partitions. Each of 100 windows is small beside the limit. */
+  @ParameterizedTest
+  @CsvSource({"12, 18000, 16777216", "100, 1000, 4194304"})
+  void windowsOfManyShardsShareTheMemoryLimit(int shardCount, int keyCount, long limitBytes) {
+    MemoryBudget budget = new MemoryBudget(limitBytes);
+    budget.openAccount().addUsage(limitBytes / 2);
+    List<TableFixture> fixtures =
+        Stream.generate(() -> new TableFixture(budget, new StateLayout()))
+            .limit(shardCount)
+            .toList();
+    for (long merchant = 0; merchant < keyCount / 500; merchant++) {
+      BatchBuilder builder = new BatchBuilder(SCHEMA);
+      for (int card = 0; card < 500; card++) {
+        builder.addRow(List.of("%050d".formatted(card), merchant, 0L));
+      }
+      Batch keys = builder.build();
+      for (TableFixture fixture : fixtures) {
+        fixture.spillExcess(true);
+        fixture.table.findOrInsert(keys);
+        fixture.measureBytes();
+        assertThat(fixtures.stream().mapToLong(each -> each.reportedBytes).sum())
+            .isLessThan(limitBytes * 9 / 4);
+      }
+    }
+
+    for (TableFixture fixture : fixtures) {
+      assertThat(fixture.closeMerchants(MERCHANT_COUNT, true, false).stream().distinct().count())
+          .isEqualTo(keyCount);
+    }
   }
 
   @Test

@@ -255,13 +255,14 @@ public final class ShardEngine implements StageEngine {
     int shuffle = plan.feeds().get(feed).shuffle();
     if (orderedRows == null) {
       inputs.accept(shuffle, rows);
-      return;
+    } else {
+      if (shuffle != orderedShuffle) {
+        orderedRows.flush();
+        orderedShuffle = shuffle;
+      }
+      orderedRows.add(rows);
     }
-    if (shuffle != orderedShuffle) {
-      orderedRows.flush();
-      orderedShuffle = shuffle;
-    }
-    orderedRows.add(rows);
+    measureWindowState();
   }
 
   @Override
@@ -312,6 +313,8 @@ public final class ShardEngine implements StageEngine {
       }
       work = callbackQueue.wrapTask(phases.get(nextPhase++).get());
     }
+    // Other shards may run before the next call, and must not count a loaded window as free memory.
+    measureWindowState();
     return false;
   }
 

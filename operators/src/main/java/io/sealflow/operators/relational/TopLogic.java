@@ -145,19 +145,13 @@ public final class TopLogic implements OperatorLogic {
     return result;
   }
 
-  private final class RankEmitter implements PartitionCloser.DivisibleFinisher {
+  private final class RankEmitter implements PartitionCloser.Finisher {
     /** Empty between chunks. */
     private final BatchBuilder output =
         new BatchBuilder(context.getSignature().outputs().getFirst().schema());
 
     @Override
     public void finishPartitions(Slots slots, Batch keys) {
-      finishPart(slots);
-      context.emitFinalRows(0, output.build());
-    }
-
-    @Override
-    public void finishPart(Slots slots) {
       slots.prefetchRowLists(rowsObject);
       for (int row = 0; row < slots.getCount(); row++) {
         RowList candidates = getRows(slots, row);
@@ -170,6 +164,7 @@ public final class TopLogic implements OperatorLogic {
           }
         }
       }
+      context.emitFinalRows(0, output.build());
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -32,21 +31,12 @@ public final class PartitionCloser {
   /** The last window whose indexes have begun this step. */
   private @Nullable WindowTable indexedWindow;
 
-  /** The partitions of the current chunk that {@link DivisibleFinisher#finishPart} has taken. */
-  private int chunkOffset;
-
-  /** Emits the final output of partitions. */
+  /**
+   * Emits the final output of partitions. The division into calls depends on the free memory, so
+   * the sequence of rows of each output must not depend on it. The engine rebatches them.
+   */
   public interface Finisher {
     void finishPartitions(Slots slots, Batch keys);
-  }
-
-  /** A finisher that does not need all partitions of a chunk in memory at once. */
-  public interface DivisibleFinisher extends Finisher {
-    /**
-     * Takes leading partitions of a chunk, which the next {@link #finishPartitions} ends. The
-     * emitted batches must not depend on the division.
-     */
-    void finishPart(Slots slots);
   }
 
   /**
@@ -111,6 +101,10 @@ public final class PartitionCloser {
 
   /** Finishes the partitions of a window that does not fit the heap, one key range at a time. */
   private void planKeyRanges(WindowTable window, boolean isWhole, Finisher target) {
+    MemoryBudget budget = table.getLoader().getTarget().budget();
+    if (budget.allowsSpillBeforeClose(window.estimateBytes())) {
+      table.spillWindow(window);
+    }
     KeyRangeLoader ranges =
         new KeyRangeLoader(
             table,
@@ -120,7 +114,7 @@ public final class PartitionCloser {
                     ? matchRows(block, isWhole)
                         .and(table.getLoader().findFinishedRows(block).negate())
                     : matchRows(block, isWhole));
-    table.getLoader().getTarget().budget().beginWindowClose(table);
+    budget.beginWindowClose(table);
     slices.addAll(ranges.planFirstScan());
     slices.add(() -> planNextRange(window, isWhole, target, ranges));
   }
@@ -139,42 +133,20 @@ public final class PartitionCloser {
     slices.add(
         () -> {
           int[] slots =
-              sortSlots(
+              SlotSorter.sortSlots(
+                  table.getStore(),
+                  window,
                   filterSlots(
                       window,
                       selectSlots(window, StateLayout.FINISHED, isWhole),
                       keys -> row -> ranges.isWithinBound(keys, row)));
-          int count = planLeadingSlots(window, slots, target);
+          planChunks(window, slots, target);
           slices.add(
               () -> {
-                Batch remainingKeys =
-                    table.getStore().readKeys(Arrays.copyOfRange(slots, count, slots.length));
                 evictFinishedPartitions(window, isWhole);
-                table.findLiveSlots(window, remainingKeys, 0);
                 planNextRange(window, isWhole, target, ranges);
               });
         });
-  }
-
-  /**
-   * Plans the output of as many of the sorted {@code slots} as is independent of later keys, and
-   * returns their number. The chunks must be those of a replica that has the window in memory.
-   */
-  private int planLeadingSlots(WindowTable window, int[] slots, Finisher target) {
-    if (slots.length == 0) {
-      return 0;
-    }
-    int[] lastChunk = splitIntoChunks(window, slots).getLast();
-    int count = slots.length - lastChunk.length;
-    planChunks(window, Arrays.copyOf(slots, count), target);
-    if (target instanceof DivisibleFinisher divisible && lastChunk.length > 1) {
-      // One partition remains to end the chunk, in case no later key belongs to it.
-      int[] part = Arrays.copyOf(lastChunk, lastChunk.length - 1);
-      slices.add(() -> finishSlots(part, divisible::finishPart));
-      chunkOffset += part.length;
-      count += part.length;
-    }
-    return count;
   }
 
   private void evictFinishedPartitions(WindowTable window, boolean isWhole) {
@@ -193,7 +165,8 @@ public final class PartitionCloser {
 
   /** Finishes the matching partitions, which must be in memory or have candidate keys. */
   private void planFinalOutput(WindowTable window, boolean isWhole, Finisher target) {
-    planChunks(window, sortSlots(selectSlots(window, StateLayout.FINISHED, isWhole)), target);
+    int[] slots = selectSlots(window, StateLayout.FINISHED, isWhole);
+    planChunks(window, SlotSorter.sortSlots(table.getStore(), window, slots), target);
     window.isFinished = isWhole;
     planRemoval(window, isWhole);
   }
@@ -220,12 +193,6 @@ public final class PartitionCloser {
     return table.getFields().size() == gateColumns.length;
   }
 
-  private int[] sortSlots(int[] slots) {
-    int[] order = CanonicalOrder.sortRows(table.getStore().readKeys(slots));
-    Arrays.setAll(order, index -> slots[order[index]]);
-    return order;
-  }
-
   /**
    * Divides sorted {@code slots}. No chunk spans two windows, so that the output does not depend on
    * which windows a replica has coalesced.
@@ -238,7 +205,7 @@ public final class PartitionCloser {
     List<int[]> chunks = new ArrayList<>();
     for (int from = 0, to = 1; from < slots.length; to++) {
       if (to == slots.length
-          || to - from + (from == 0 ? chunkOffset : 0) == Slots.CHUNK_ROW_COUNT
+          || to - from == Slots.CHUNK_ROW_COUNT
           || !(isSingleWindow
               || table.getStore().haveEqualPrefix(slots[from], slots[to], wordCount))) {
         chunks.add(Arrays.copyOfRange(slots, from, to));
@@ -250,18 +217,14 @@ public final class PartitionCloser {
 
   private void planChunks(WindowTable window, int[] slots, Finisher target) {
     for (int[] chunk : splitIntoChunks(window, slots)) {
-      chunkOffset = 0;
-      slices.add(
-          () ->
-              finishSlots(
-                  chunk, each -> target.finishPartitions(each, table.readKeys(window, chunk))));
+      slices.add(() -> finishSlots(window, chunk, target));
     }
   }
 
-  private void finishSlots(int[] slots, Consumer<Slots> emitter) {
+  private void finishSlots(WindowTable window, int[] slots, Finisher target) {
     table.getStore().preserveSlots(slots, slots.length);
     Slots finished = new Slots(table.getStore(), slots);
-    emitter.accept(finished);
+    target.finishPartitions(finished, table.readKeys(window, slots));
     for (int row = 0; row < slots.length; row++) {
       finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;
     }

@@ -325,8 +325,8 @@ public final class PartitionTable {
     } else {
       spilledBytes += spilled.estimateHeapBytes();
     }
-    store.dropSparePages();
     window.freePages();
+    store.dropSparePages();
   }
 
   /**

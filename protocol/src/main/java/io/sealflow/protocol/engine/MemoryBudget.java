@@ -24,6 +24,11 @@ public final class MemoryBudget {
 
   private static final long MIN_SPILLED_WINDOW_BYTES = 1 << 10;
 
+  // The multiples of the limit that other resident windows and unspillable rows may take together,
+  // before a recent window spills at once, and before a small one does too.
+  private static final double PINNED_WINDOW_SPILL_USAGE = 2;
+  private static final double SMALL_WINDOW_SPILL_USAGE = 2.25;
+
   /** A buffer that can move rows to disk. */
   public interface Spillable {
     long getMemoryBytes();
@@ -88,6 +93,9 @@ public final class MemoryBudget {
   // The state of open windows, and the part of it that is on disk.
   private long windowStateBytes;
   private long spilledWindowBytes;
+
+  /** Whether the most recent windows have exceeded the heap since no window was on disk. */
+  private boolean hasPinnedSpills;
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, () -> Long.MAX_VALUE);
@@ -169,6 +177,7 @@ public final class MemoryBudget {
   /** Adds to the part of {@link #addWindowState} that is on disk. */
   public void addSpilledWindowState(long deltaBytes) {
     spilledWindowBytes += deltaBytes;
+    hasPinnedSpills &= spilledWindowBytes > 0;
   }
 
   /** Returns how much window state should move to disk now. Spills are large enough to be rare. */
@@ -222,15 +231,31 @@ public final class MemoryBudget {
   /**
    * Returns whether one of the most recent windows of a table should spill. It should if its rows
    * already read the disk, or if a step, a cut or a restore has taken the state beyond {@link
-   * #isWindowHeapFull}, at which shards wait if they can.
+   * #isWindowHeapFull}, at which shards wait if they can. From then on, those of all tables should.
    *
    * @param windowBytes the state that the window has in memory
    * @param wasHeapFull whether the heap was full before the latest rows
    */
   public boolean allowsPinnedWindowSpill(long windowBytes, boolean hasSpills, boolean wasHeapFull) {
-    boolean isHeapExceeded =
-        (windowStateBytes - spilledWindowBytes) / 2 - limitBytes > limitBytes / 16;
-    return (hasSpills || (wasHeapFull && isHeapExceeded)) && windowBytes > limitBytes / 32;
+    long residentBytes = windowStateBytes - spilledWindowBytes;
+    // Many shards can each add rows before any of them has found the heap full twice.
+    double usage = (double) (residentBytes - windowBytes + unspillableBytes) / (double) limitBytes;
+    if (windowBytes <= limitBytes / 32) {
+      return usage > SMALL_WINDOW_SPILL_USAGE;
+    }
+    hasPinnedSpills |=
+        usage > PINNED_WINDOW_SPILL_USAGE
+            || (wasHeapFull && residentBytes / 2 - limitBytes > limitBytes / 16);
+    return hasSpills || hasPinnedSpills;
+  }
+
+  /**
+   * Returns whether the {@code windowBytes} that a spilled window has in memory should spill before
+   * its close in key ranges, during which they cannot.
+   */
+  public boolean allowsSpillBeforeClose(long windowBytes) {
+    return windowBytes > getWindowPartBytes() / (closingTables.size() + 1)
+        && hasSpillSpace(windowBytes);
   }
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
