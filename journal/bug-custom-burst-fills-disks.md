@@ -9,11 +9,11 @@
 **Fix.** In mode `ARRIVAL`, `CallbackQueue` ends a call after 2 MiB of output, which it checks every 32 records, in chunks and in steps. A replica whose disk is
 short then releases its output, and continues as that is committed. If a single call would still leave less than 64 MiB free, `SpilledOutput` stops that shard instead of the node.
 
-**Limit.** Timers and closes keep their own, larger slices. If the disk is already short when a call begins, its output stays in the heap, as that of a join does.
+**Limit.** Timers and closes keep their own, larger slices.
 
 **Cost.** Such components get their records in parts of 32, which was not measured.
 
 **Test.** `CustomBurstTest`, `SpilledOutputTest`.
 
-**Open.** An independent, model-run test of this fix found that replicas which wait inside different chunks cannot finish either without spill space, and then keep unmatched rows in the heap. `bursts-in-different-orders-end-worker` is expected to fail.
+**Later.** An independent, model-run test of this fix found that replicas which wait inside different chunks cannot finish either without spill space, and then [exhausted their heaps](bug-burst-without-spill-space.md).
 In one run, a confirmation also [exceeded the frame limit](bug-oversized-confirmation.md).

@@ -115,7 +115,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
             new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
-    int windowBytes = resources.settings().getFeedWindowBytes(context.getVersion().feeds());
+    int windowBytes = resources.settings().getFeedWindowBytes(context);
     driver =
         switch (mode) {
           case ARRIVAL, SEAL ->
@@ -336,6 +336,10 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
    */
   boolean isOutOfSpillSpace() {
     return isOutOfSpillSpace;
+  }
+
+  boolean isOutputAwaitingDiskSpace() {
+    return matchesAnyOutput(OutputLog::awaitsDiskSpace);
   }
 
   boolean isOutOfStateMemory() {

@@ -75,7 +75,9 @@ final class ShardReport {
           context.getDescription());
     }
     boolean isWaiting =
-        states.get() instanceof Running running && running.replica().isOutOfSpillSpace();
+        states.get() instanceof Running running
+            && (running.replica().isOutOfSpillSpace()
+                || running.replica().isOutputAwaitingDiskSpace());
     diskWaitTickCount = isWaiting ? diskWaitTickCount + 1 : 0;
     if (diskWaitTickCount == DISK_ALARM_TICKS) {
       LOGGER.error("{}", getDiskAlarm());
@@ -226,6 +228,12 @@ final class ShardReport {
   }
 
   private String getDiskAlarm() {
+    if (states.get() instanceof Running running && !running.replica().isOutOfSpillSpace()) {
+      return context.getDescription()
+          + " waits for disk space: a burst of output that its replicas produce in different orders exceeds the memory of node "
+          + context.node().node().name()
+          + ". It continues when the disks of the shard's workers have space for the burst";
+    }
     return context.getDescription()
         + " waits for disk space: its unsealed rows exceed the memory and the disk of node "
         + context.node().node().name()

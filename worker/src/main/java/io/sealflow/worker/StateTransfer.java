@@ -34,7 +34,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
   /**
    * About 30 s. An idle replica that is needed for the quorum waits this long for a checkpoint with
-   * the writer's output order, and then loads its spilled output without a limit.
+   * the writer's output order, and then loads its spilled output within the node's budget.
    */
   private static final int COPY_TIMEOUT_TICKS = 190;
 

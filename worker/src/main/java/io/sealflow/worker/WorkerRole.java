@@ -81,7 +81,12 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             journal,
             new ComputedLogs(node, journal),
             new ArrivalLogs(
-                node, metadata, writers, settings.maxPendingRows(), scheduler::getTotalBusyNanos),
+                node,
+                metadata,
+                writers,
+                settings.maxPendingRows(),
+                settings.memoryBudgetBytes(),
+                scheduler::getTotalBusyNanos),
             new LogDependencies(node.node().name(), metadata, feeds, writers),
             new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,

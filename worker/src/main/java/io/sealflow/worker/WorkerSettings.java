@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
 
 /**
@@ -36,9 +37,10 @@ public record WorkerSettings(
           288 << 20);
 
   /** Returns the size of the encoded chunks that may wait at a shard, for each of its feeds. */
-  int getFeedWindowBytes(IdRange feeds) {
-    return (int)
-        Math.min(MAX_FEED_WINDOW_BYTES, memoryBudgetBytes / 2 / (feeds.end() - feeds.start()));
+  int getFeedWindowBytes(ShardContext shard) {
+    IdRange feeds = shard.getVersion().feeds();
+    long stageBytes = memoryBudgetBytes / 2 / (feeds.end() - feeds.start());
+    return (int) Math.min(MAX_FEED_WINDOW_BYTES, stageBytes / shard.countLocalShards());
   }
 
   /** Creates settings with the default {@code callbackTimeout}. */

@@ -47,14 +47,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private static final int NO_NODE = -1;
   private static final Duration COMMIT_BARRIER_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Pending output may take this much memory for each row of its limit. */
-  private static final long PENDING_BYTES_PER_ROW = 64;
-
-  /** The multiple of the limit of pending output beyond which further output spills. */
-  static final int SPILL_FACTOR = 3;
-
-  private static final int SPILL_FILES_PER_LIMIT = 4;
-
   /** The time without progress that is a stall; 1 s. */
   private static final int STALL_TICKS = 25;
 
@@ -75,6 +67,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private final RowAudit audit;
   private final WriterElection election;
   private final SpilledOutput spilled;
+  private final OutputMemory memory;
   private final LogHashScan hashScan;
   private final boolean isOnCycle;
 
@@ -96,11 +89,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private long comparedCount;
   private BooleanSupplier isComparisonDue = () -> false;
   private final Set<Integer> peersWithOtherDigest = new HashSet<>();
-
-  /**
-   * The pending rows up to which spilled output is loaded without credit, to confirm the writer's.
-   */
-  private long searchRowCount;
 
   /** Whether a row of the writer is not among the pending rows that fit the memory. */
   private boolean isSearchExhausted;
@@ -125,6 +113,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     slowWriter = new SlowWriterDetector(context.node().loop(), owner::getBusyNanos);
     this.maxPendingRows = maxPendingRows;
     this.difference = difference;
+    memory = new OutputMemory(difference, spilled, maxPendingRows, owner::getBudgetUsage);
     confirmedRows = new ConfirmedRows(maxPendingRows, difference.getOffset());
     hashScan = new LogHashScan(context, log);
     gate = new OutputGate(context, difference, holdsOutput);
@@ -141,13 +130,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   private void appendOutput(PendingOutput output) {
     appendedCount++;
-    if (spilled.isEmpty()
-        && (isPendingBelow(Math.max(searchRowCount, (long) SPILL_FACTOR * maxPendingRows))
-            || !spilled.hasDiskSpace())) {
+    if (!memory.trySpill(output)) {
       addToDifference(output);
-    } else {
-      long fileRowCount = maxPendingRows / SPILL_FILES_PER_LIMIT;
-      spilled.addOutput(output, fileRowCount, PENDING_BYTES_PER_ROW * fileRowCount);
     }
   }
 
@@ -176,7 +160,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean hasCredit() {
-    return spilled.isEmpty() && isPendingBelow(getCreditRowCount());
+    return spilled.isEmpty() && memory.isPendingBelow(getCreditRowCount());
   }
 
   /** A standby learns of a commit after the writer, so it needs more credit to follow it. */
@@ -184,9 +168,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     return backlogOrder.isFollowing() ? 2L * maxPendingRows : maxPendingRows;
   }
 
-  private boolean isPendingBelow(long maxRows) {
-    return difference.getProducedCount() - difference.getSettledCount() < maxRows
-        && difference.getPendingBytes() < PENDING_BYTES_PER_ROW * maxRows;
+  long getUsedBytes() {
+    return memory.getUsedBytes();
   }
 
   /**
@@ -200,7 +183,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean loadSpilledOutput() {
-    if (spilled.isEmpty() || !isPendingBelow(Math.max(searchRowCount, getCreditRowCount()))) {
+    if (!memory.canLoadOutput(getCreditRowCount())) {
       return false;
     }
     spilled.removeOldest().forEach(this::addToDifference);
@@ -245,7 +228,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (requiredFrontier != null && driver.getCompletedFrontier().hasReached(requiredFrontier)) {
       requiredFrontier = null;
     }
-    return spilled.isEmpty() ? requiredFrontier : null;
+    return spilled.isEmpty() && memory.canAcceptOutput() ? requiredFrontier : null;
   }
 
   @Override
@@ -297,7 +280,15 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public boolean canExceedCredit() {
-    return spilled.isEmpty() || spilled.hasDiskSpace();
+    return memory.canAcceptOutput();
+  }
+
+  @Override
+  public boolean awaitsDiskSpace() {
+    return stalledTickCount == STALL_TICKS
+        && ((isSearchExhausted && unmatchedRowLimit == Long.MAX_VALUE)
+            || (requiredFrontier != null && !memory.canAcceptOutput())
+            || (subscription != null && !memory.canAcceptLogRows()));
   }
 
   @Override
@@ -391,8 +382,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public void setUnmatchedRowLimit(long rowCount) {
     unmatchedRowLimit = rowCount;
-    isSearchExhausted &= searchRowCount >= unmatchedRowLimit;
-    if (writer == null) {
+    isSearchExhausted &= memory.isSearchAtLimit(unmatchedRowLimit);
+    if (subscription != null) {
       advanceLog();
     }
   }
@@ -465,7 +456,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     } else if (query.isFromWriter() || (writer != null && isCycleFull())) {
       // A standby of a full cycle may have stopped its other input later than the writer.
       requiredFrontier = query.frontier();
-      extendSearch();
+      extendSearch(query.isFromWriter());
       context.listener().onReady();
     } else if (isWriterWithCredit()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
@@ -477,13 +468,13 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   /** A peer's row may be among the spilled ones, if it has read its input in another order. */
-  private void extendSearch() {
-    while (!isAtLogRowLimit() && !spilled.isEmpty() && !isPendingBelow(searchRowCount)) {
-      if (writer == null && searchRowCount >= unmatchedRowLimit) {
+  private void extendSearch(boolean isLimited) {
+    while (!isAtLogRowLimit() && memory.hasUnsearchedOutput()) {
+      if (isLimited && memory.isSearchAtLimit(unmatchedRowLimit)) {
         isSearchExhausted = stalledTickCount == STALL_TICKS;
         return;
       }
-      searchRowCount += maxPendingRows;
+      memory.extendSearch();
     }
   }
 
@@ -492,7 +483,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     lastSettledCount = difference.getSettledCount();
     stalledTickCount = isStalled ? Math.min(STALL_TICKS, stalledTickCount + 1) : 0;
     isSearchExhausted &= isStalled;
-    searchRowCount = hasCredit() ? 0 : searchRowCount;
+    if (hasCredit()) {
+      memory.resetSearch();
+    }
     cycleFullTickCount = Math.max(0, cycleFullTickCount - 1);
     if (isUsingJournalReserve()) {
       context.getPeerNodes().forEach(id -> context.sendMessage(id, new CycleFull(log)));
@@ -568,7 +561,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (subscription != null) {
       if (writer == null || difference.getOffset() < writer.getNextOffset()) {
         // A lagging replica reads no further ahead than it needs to match its own output.
-        subscription.setPaused(isAtLogRowLimit() || (difference.getHead() == null && isLagging()));
+        subscription.setPaused(
+            isAtLogRowLimit()
+                || !memory.canAcceptLogRows()
+                || (difference.getHead() == null && isLagging()));
         return;
       }
       unsubscribe();

@@ -36,9 +36,13 @@ public final class ArrivalLogs {
   private static final int MIN_PENDING_ROW_LIMIT = 1 << 12;
   private static final int BUDGET_BYTES_PER_PENDING_ROW = 128;
 
+  /** Only an operator may be able to end a wait at the budget, and any heap holds this much. */
+  private static final long MIN_BUDGET_BYTES = 16 << 20;
+
   private final Network network;
   private final WriterElections elections;
   private final int maxPendingRows;
+  private final long budgetBytes;
   private final LongSupplier busyNanos;
   private final Map<LogId, ArrivalLog> logs = new LinkedHashMap<>();
   private final Set<LogId> inheritingLogs = new HashSet<>();
@@ -50,9 +54,11 @@ public final class ArrivalLogs {
       ClusterMetadata metadata,
       LogWriter.Factory writers,
       int maxPendingRows,
+      long memoryBudgetBytes,
       LongSupplier busyNanos) {
     this.busyNanos = busyNanos;
     this.maxPendingRows = maxPendingRows;
+    budgetBytes = Math.max(MIN_BUDGET_BYTES, memoryBudgetBytes);
     network = node.network();
     elections = new WriterElections(node, metadata, writers, WriterHeartbeat::new);
     network.setHandler(
@@ -162,7 +168,7 @@ public final class ArrivalLogs {
 
   /** Returns the unmatched rows that replicas with the same order can reach. */
   public static long getMinUnmatchedRowLimit(int maxPendingRows) {
-    return (long) ArrivalLog.SPILL_FACTOR * maxPendingRows;
+    return (long) OutputMemory.SPILL_FACTOR * maxPendingRows;
   }
 
   /** Returns the limit of an output whose share of the budget is {@code outputBudgetBytes}. */
@@ -171,6 +177,11 @@ public final class ArrivalLogs {
         Math.min(
             maxPendingRows,
             Math.max(MIN_PENDING_ROW_LIMIT, outputBudgetBytes / BUDGET_BYTES_PER_PENDING_ROW));
+  }
+
+  /** Returns the heap of the differences of all outputs, divided by their budget. */
+  double getBudgetUsage() {
+    return (double) logs.values().stream().mapToLong(ArrivalLog::getUsedBytes).sum() / budgetBytes;
   }
 
   /** Returns whether this node sets the order of the input for any output of a shard. */

@@ -48,6 +48,14 @@ public final class UnmatchedLogRows implements AutoCloseable {
     return heapCounts.size() + (diskCounts == null ? 0 : diskCounts.getSize());
   }
 
+  long getHeapSize() {
+    return heapCounts.size();
+  }
+
+  long getMaxHeapSize() {
+    return maxHeapSize;
+  }
+
   /**
    * Lets a standby with at least {@code maxHeapSize} hashes go on reading the log instead of
    * waiting for a checkpoint, until it has half as many.

@@ -30,6 +30,11 @@ public interface OutputLog {
     return false;
   }
 
+  /** Returns whether the output needs more heap than it may use until a disk has spill space. */
+  default boolean awaitsDiskSpace() {
+    return false;
+  }
+
   /**
    * Returns an action that lets the replica write and confirm the output that it holds now, or null
    * if it holds none. The action runs before the next call.

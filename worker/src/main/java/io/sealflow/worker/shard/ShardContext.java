@@ -147,6 +147,18 @@ public record ShardContext(
     return metadata.getShardNodes(id.stage(), id.shard());
   }
 
+  /** Returns the number of shards of the stage on this node, including this one. */
+  public int countLocalShards() {
+    int count = 0;
+    for (int shard = 0; shard < getStage().shardCount(); shard++) {
+      if (shard == id.shard()
+          || metadata.getShardNodes(id.stage(), shard).contains(node.node().id())) {
+        count++;
+      }
+    }
+    return count;
+  }
+
   /** Returns the other nodes that run the shard. */
   public List<Integer> getPeerNodes() {
     return getReplicaNodes().stream().filter(nodeId -> nodeId != node.node().id()).toList();

@@ -1,0 +1,103 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
+import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The only standby takes the sides of a join's burst in the opposite order of the writer. */
+class BurstWithoutSpillSpaceTest extends PoisonFixture {
+  private static final long ROW_COUNT = 900;
+  private static final long PAIR_COUNT = ROW_COUNT * ROW_COUNT;
+  private static final String JOIN_PIPELINE =
+      """
+      pipeline: pairs
+      sources:
+        payments: {fields: {key: int64, payment: int64}, seal: [key], session_timeout: never}
+        rules: {fields: {key: int64, rule: int64}, seal: [key], session_timeout: never}
+      components:
+        pairs: {type: join, inputs: {left: payments, right: rules}, on: [key]}
+        totals: {type: aggregate, input: pairs, by: [key], compute: {total: sum(payment * rule)}}
+      sinks: [totals]
+      """;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyWaitsForDiskSpaceInsteadOfHoldingTheBurst(boolean hasStandbySpillSpace) {
+    List<Producer> producers = startCluster();
+    List<SimulatedNode> workers = getWorkers();
+    workers
+        .subList(0, hasStandbySpillSpace ? 1 : 3)
+        .forEach(worker -> worker.getDisk().setCapacityBytes(400 << 20));
+    // A stream confirms the rows that the standby has in its heap.
+    Map<Long, Integer> rowCountsByStream = new HashMap<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Confirmation rows) {
+                rowCountsByStream.merge(
+                    rows.streamId(), rows.hashes().length / Long.BYTES, Integer::sum);
+              }
+              return true;
+            });
+    simulation.runFor(Duration.ofSeconds(3));
+
+    workers.subList(1, 3).forEach(SimulatedNode::crash);
+    producers.forEach(this::sendRows);
+    workers.getLast().restart();
+    simulation.runFor(Duration.ofSeconds(hasStandbySpillSpace ? 50 : 15));
+
+    assertThat(rowCountsByStream.values()).allMatch(count -> count < PAIR_COUNT / 2);
+    assertThat(getAlarms()).anyMatch(alarm -> alarm.contains("waits for disk space: a burst"));
+
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(4L << 30));
+    producers.forEach(each -> await(each.seal(Long.MAX_VALUE)));
+    simulation.runFor(Duration.ofSeconds(30));
+    long idSum = ROW_COUNT * (ROW_COUNT + 1) / 2;
+    assertThat(readColumn("totals", "total")).containsExactly(idSum * idSum);
+    assertThat(getAlarms()).noneMatch(alarm -> alarm.contains("waits for disk space"));
+  }
+
+  private List<Producer> startCluster() {
+    simulation = new Simulation(1);
+    cluster =
+        new AssembledCluster(
+            simulation,
+            nodes,
+            new WorkerSettings(16 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 15, 288 << 20),
+            JournalSettings.SMALL.withBudgetBytes(1L << 30));
+    client = cluster.connect(simulation.addClient());
+    admin = client.getAdminClient();
+    Bundle bundle = Bundles.create(JOIN_PIPELINE, Map.of());
+    await(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    return Stream.of("rules", "payments")
+        .map(source -> await(client.openProducer(ProducerOptions.of(source, "0"))))
+        .toList();
+  }
+
+  private void sendRows(Producer target) {
+    BatchBuilder rows = new BatchBuilder(target.getSchema());
+    for (long id = 1; id <= ROW_COUNT; id++) {
+      rows.addRow(List.of(0L, id));
+    }
+    await(target.sendBatch(rows.build()));
+    simulation.runFor(Duration.ofMillis(30));
+  }
+}
