@@ -258,6 +258,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
 - [Continuing an input of an earlier release shifted its lines](bug-released-continuation.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
+- [Recoveries of logs with many unclosed seals unseated every leader](bug-large-marks-unseat-leaders.md)
 - [A reused log hid the events of an HTTP producer](bug-reused-log-hides-appends.md)
 - [A valid cursor of 0.1.0 was refused](bug-released-cursor-refused.md)
 - [Removing an unfiltered aggregate crashed `deploy`](bug-relevance-filter-of-versions.md)

@@ -13,7 +13,9 @@ import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.JoinSource;
 import io.sealflow.protocol.metadata.ArchivedMarkPage;
 import io.sealflow.protocol.metadata.MarkArchive;
@@ -188,6 +190,44 @@ class KeySealOrderTest {
     cluster.waitFor(
         CompletableFuture.allOf(sealInOrder("0", keys), sealInOrder("1", keys.reversed())));
     waitUntilClosed(keys);
+  }
+
+  @Test
+  void blockedRecoveriesRepeatLargeMarksAtABoundedRateAndInTurn() {
+    deploySource(1, 4);
+    List<String> names = List.of("0", "1", "2");
+    for (String name : names) {
+      cluster.waitFor(sealInOrder(name, createKeys(0, 600)));
+      cluster.openProducer(name).abort();
+    }
+    List<LogId> updatedLogs = new ArrayList<>();
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof LogMessages.LogUpdate update) {
+                updatedLogs.add(update.log().id());
+              }
+              return !(message instanceof LogMessages.TailReport);
+            });
+
+    cluster.runForSeconds(14);
+
+    // One log sends to its three replicas every 2 s.
+    assertThat(updatedLogs)
+        .hasSizeLessThanOrEqualTo(24)
+        .contains(SOURCE_GROUP.getLog(0), SOURCE_GROUP.getLog(1), SOURCE_GROUP.getLog(2));
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof LogMessages.TailReport report && report.log().index() == 0));
+    for (String name : names.subList(1, 3)) {
+      assertThat(cluster.openProducer(name).getSealedRegion())
+          .isEqualTo(SealMap.ofRanges(createKeys(0, 600), SealMap.CLOSED));
+    }
   }
 
   private void deploySource(long seed, int producerCount) {

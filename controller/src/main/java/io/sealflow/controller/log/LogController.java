@@ -48,6 +48,7 @@ final class LogController {
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
+  private final RecordSendLimiter sendLimiter;
   private final ProducerAdmission admission;
   private final LogId id;
   private final GapReports gapReports;
@@ -71,10 +72,15 @@ final class LogController {
   private long plannedEpoch = -1;
 
   LogController(
-      LeaderContext context, ReplicaSelector selector, ProducerAdmission admission, LogId id) {
+      LeaderContext context,
+      ReplicaSelector selector,
+      RecordSendLimiter sendLimiter,
+      ProducerAdmission admission,
+      LogId id) {
     this.admission = admission;
     this.context = context;
     this.selector = selector;
+    this.sendLimiter = sendLimiter;
     this.id = id;
     gapReports = new GapReports(context);
     monitor = new OpenSegmentMonitor(context, selector, id);
@@ -179,7 +185,7 @@ final class LogController {
     }
     switch (monitor.updateRollAdvice()) {
       case NONE -> {}
-      case ADVISED -> sendRecord(getRecord(), true);
+      case ADVISED -> adviseRoll(getRecord());
       case OVERDUE -> closeLog();
     }
     advance();
@@ -212,6 +218,7 @@ final class LogController {
             committed -> {
               committing = false;
               hasNewRecord = true;
+              sendLimiter.releasePermit(id);
               selector.recordAssignment(getRecord());
               if (committed && next.status() == Status.OPEN) {
                 sendRecord(stored, false);
@@ -360,7 +367,8 @@ final class LogController {
         || dependencyOffset != recoveryDependencyOffset) {
       recoveryDependencyOffset = dependencyOffset;
       long minEndOffset = Math.max(getAwaitedOffset(), dependencyOffset);
-      recovery = new LogRecovery(context.getNetwork(), context.getLoop(), log, minEndOffset);
+      recovery =
+          new LogRecovery(context.getNetwork(), context.getLoop(), sendLimiter, log, minEndOffset);
     }
     LogRecovery.Result result =
         recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);
@@ -390,6 +398,12 @@ final class LogController {
 
   private SourceClosure getClosure() {
     return context.getMetadata().getClosure(id);
+  }
+
+  private void adviseRoll(WrittenLog log) {
+    if (sendLimiter.tryAcquirePermit(id, log.baseState().marks().getEncodedBytes())) {
+      sendRecord(log, true);
+    }
   }
 
   private void sendRecord(WrittenLog log, boolean rollAdvised) {

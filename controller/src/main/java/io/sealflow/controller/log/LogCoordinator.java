@@ -44,6 +44,7 @@ public final class LogCoordinator implements LogCloser {
   private final ClusterMetadata metadata;
   private final ProducerAdmission admission;
   private final ReplicaSelector selector;
+  private final RecordSendLimiter sendLimiter;
   private final SegmentMover mover;
   private final LogBalancer balancer;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
@@ -59,6 +60,7 @@ public final class LogCoordinator implements LogCloser {
     metadata = context.getMetadata();
     termStartNanos = context.getLoop().getMonotonicNanos();
     selector = new ReplicaSelector(context);
+    sendLimiter = new RecordSendLimiter(context.getLoop());
     balancer = new LogBalancer(context, selector, controllers);
     mover = new SegmentMover(context, selector);
     for (WrittenLog log : metadata.getWrittenLogs()) {
@@ -300,7 +302,7 @@ public final class LogCoordinator implements LogCloser {
 
   private LogController getController(LogId log) {
     return controllers.computeIfAbsent(
-        log, _ -> new LogController(context, selector, admission, log));
+        log, _ -> new LogController(context, selector, sendLimiter, admission, log));
   }
 
   private void runMaintenance() {

@@ -61,6 +61,7 @@ final class LogRecovery {
 
   private final Network network;
   private final EventLoop loop;
+  private final RecordSendLimiter sendLimiter;
   private final WrittenLog log;
   private final Segment segment;
   private final long minEndOffset;
@@ -72,17 +73,28 @@ final class LogRecovery {
   private int attemptCount;
   private long claimedEndOffset = Long.MAX_VALUE;
   private @Nullable Blockage blockage;
+  private boolean hasSentUpdates;
+
+  /** The size of the largest marks in the record or in a report. */
+  private long maxMarkBytes;
 
   /** Starts the recovery of {@code log}, which is committed up to {@code minEndOffset} at least. */
-  LogRecovery(Network network, EventLoop loop, WrittenLog log, long minEndOffset) {
+  LogRecovery(
+      Network network,
+      EventLoop loop,
+      RecordSendLimiter sendLimiter,
+      WrittenLog log,
+      long minEndOffset) {
     this.minEndOffset = minEndOffset;
     this.network = network;
     this.loop = loop;
+    this.sendLimiter = sendLimiter;
     this.log = log;
     segment = requireNonNull(log.getOpenSegment());
     lastProgressNanos = loop.getMonotonicNanos();
     attemptStartNanos = lastProgressNanos;
-    sendUpdates();
+    maxMarkBytes = log.baseState().marks().getEncodedBytes();
+    handleTick();
   }
 
   long getEpoch() {
@@ -104,10 +116,14 @@ final class LogRecovery {
 
   /** Repeats the requests. Starts again if stuck, since the longest tail may have been lost. */
   void handleTick() {
-    if (getResult() != null) {
+    if (getResult() != null || !sendLimiter.tryAcquirePermit(log.id(), maxMarkBytes)) {
       return;
     }
-    if (loop.getMonotonicNanos() - lastProgressNanos >= ATTEMPT_TIMEOUT_NANOS) {
+    if (!hasSentUpdates) {
+      // The wait for the first permit is no part of an attempt.
+      lastProgressNanos = loop.getMonotonicNanos();
+      attemptStartNanos = lastProgressNanos;
+    } else if (loop.getMonotonicNanos() - lastProgressNanos >= ATTEMPT_TIMEOUT_NANOS) {
       blockage = findBlockage();
       if (++attemptCount % ATTEMPTS_PER_WARNING == 0) {
         LOGGER.error("The recovery of log {} is blocked: {}", log.id(), blockage.reason());
@@ -125,6 +141,7 @@ final class LogRecovery {
     if (report.epoch() != log.epoch() || segment.indexOfNode(nodeId) < 0 || getResult() != null) {
       return;
     }
+    maxMarkBytes = Math.max(maxMarkBytes, report.state().marks().getEncodedBytes());
     TailReport previous = reports.put(nodeId, report);
     if (previous == null
         || previous.tailOffset() < report.tailOffset()
@@ -234,6 +251,7 @@ final class LogRecovery {
   }
 
   private void sendUpdates() {
+    hasSentUpdates = true;
     LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false, 0, 0);
     segment.replicas().forEach(replica -> network.getPeer(replica.nodeId()).send(update));
   }
