@@ -312,6 +312,8 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Replicas began a skip at different equal records](bug-skip-point.md)
 - [A skip took a delivered equal record of the same step](bug-skip-within-step.md)
 - [A delivered record could be skipped while neither voter could report](bug-skip-without-voters.md)
+- [A callback that could not be aborted needed a second skip](bug-unabortable-second-skip.md)
+- [An outage of an input left a waiting poison record without a remedy](bug-replay-timeout-merges-frontiers.md)
 - [A key-range seal released no sliding window or interval join](bug-sliding-key-seal.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)

@@ -52,7 +52,7 @@ equal record. If a later one then fails, it replays with the skip moved to that 
 **Rejected.** Identifying the occurrence by the index of its callback, or by its state, saves the second execution, but both change with the order of the producers.
 Counting all records in advance needs a table of all their hashes.
 
-**Still open:** `unabortable-callback-needs-second-skip`. If the callback cannot be aborted, and the replay takes a checkpoint between the skipped and the failing record, the skip cannot be moved. The failing record then needs a second one.
+**Remained:** [a checkpoint between the skipped and the failing record](bug-unabortable-second-skip.md).
 
 **Cost.** A poison record of a `CW` or `commutative` path runs twice, so the worker's other shards wait for two timeouts. A field in engine snapshot 4, and the file `poison-occurrences`.
 

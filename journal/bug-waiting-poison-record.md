@@ -12,6 +12,6 @@ An independent, model-run test of the poison-record fixes found it.
 
 **Cost.** After a restart, an `ARRIVAL` shard with a custom component takes no new input until it has repeated the old. An unavailable input delays the others by up to 30 s.
 
-**Limit.** The frontiers are still merged after that timeout, after 5 s without credit, during a replacement's switch, and behind a peer's checkpoint. That refuses a skip, and never permits a wrong one.
+**Limit.** The frontiers are still merged after that timeout, after 5 s without credit, during a replacement's switch, and behind a peer's checkpoint. That refuses a skip, and never permits a wrong one. A [later fix](bug-replay-timeout-merges-frontiers.md) suspends the timeout while the log's nodes are down.
 
 **Test.** `WaitingPoisonRecordTest`.

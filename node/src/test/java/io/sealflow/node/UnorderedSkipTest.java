@@ -114,6 +114,55 @@ class UnorderedSkipTest extends PoisonFixture {
     assertCounts(placement, 2, 1);
   }
 
+  /** The link is so slow that the replay after the skip outlasts the checkpoint interval. */
+  @ParameterizedTest
+  @EnumSource(names = {"FOLD", "KEYED_FOLD"})
+  void uncountedSkipMovesToTheFailingRecordAfterASlowReplay(Placement placement) {
+    startProducer(placement, ORDER_DEPENDENT_RELEASE);
+    getWorkers().forEach(SimulatedNode::crash);
+    sendIds(0, 2);
+    for (int batch = 0; batch < 60; batch++) {
+      BatchBuilder events = new BatchBuilder(producer.getSchema());
+      simulation
+          .getRandom()
+          .longs(10_000, 0, 500)
+          .forEach(id -> events.addRow(List.of(0L, 2 * id + 1)));
+      await(producer.sendBatch(events.build()));
+    }
+    sendIds(0, 2);
+    await(producer.seal(HOUR));
+    getWorkers().forEach(this::runUntilUncountedFailure);
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+    for (SimulatedNode worker : getWorkers()) {
+      nodes.forEach(
+          sender ->
+              simulation.getNetwork().setBandwidth(sender.id(), worker.getSpec().id(), 100_000));
+    }
+
+    skipRecord();
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertCounts(placement, 600_001, 1);
+  }
+
+  /** Leaves the files of a worker that has exited because a callback could not be aborted. */
+  private void runUntilUncountedFailure(SimulatedNode worker) {
+    worker.restart();
+    simulation.runUntil(
+        () ->
+            worker.getDisk().getFileSizes().keySet().stream()
+                .anyMatch(name -> name.endsWith("poison-occurrences")),
+        Duration.ofSeconds(30));
+    worker
+        .getContext()
+        .disk()
+        .openDirectory("shards")
+        .openDirectory("stage-0-shard-0")
+        .delete("poison-occurrences");
+    worker.crash();
+  }
+
   private void sendOrderDependentBatch(Placement placement, long... ids) {
     startProducer(placement, ORDER_DEPENDENT_RELEASE);
     BatchBuilder events = new BatchBuilder(producer.getSchema());

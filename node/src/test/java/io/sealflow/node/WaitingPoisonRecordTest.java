@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -13,6 +14,7 @@ import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.simulator.SimulatedNode;
@@ -72,6 +74,37 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
   @ValueSource(ints = {3, 15})
   void queryIsSkippableIfItsSealPrecedesItInTheReplay(int queryDelaySeconds) {
     restartWithDelayedQueries(Duration.ofSeconds(queryDelaySeconds));
+    assertQueryIsSkippable();
+  }
+
+  @Test
+  void queryIsSkippableAfterALongOutageOfItsLog() {
+    restartWithDelayedQueries(Duration.ofSeconds(3));
+    List<SimulatedNode> ingestNodes =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().roles().contains(NodeRole.INGEST))
+            .limit(2)
+            .toList();
+    ingestNodes.forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(60));
+    ingestNodes.forEach(SimulatedNode::restart);
+
+    assertQueryIsSkippable();
+  }
+
+  @Test
+  void queryIsSkippableAfterALongPartitionFromItsLog() {
+    restartWithDelayedQueries(Duration.ofSeconds(60));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(getAlarms()).hasSize(3);
+    assumeTrue(
+        getAlarms().stream().allMatch(alarm -> alarm.contains("skip-record")),
+        "expected failure: the replay timeout merges the frontiers of two runs");
+  }
+
+  private void assertQueryIsSkippable() {
     simulation.getNetwork().setFilter((_, _, _) -> true);
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("skip-record"));

@@ -1,5 +1,8 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.handover.BarrierParticipant;
@@ -8,6 +11,7 @@ import io.sealflow.worker.progress.InputPosition;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +24,7 @@ final class InputLimit {
   /** About 5 s. Peers that stop at an earlier boundary never let the output commit. */
   private static final int TIMEOUT_TICKS = 32;
 
-  /**
-   * About 30 s without input, after which the other feeds no longer wait for an unavailable one.
-   */
+  /** About 30 s without input from live nodes, which may have lost it, as after a restore. */
   private static final int REPLAY_TIMEOUT_TICKS = 190;
 
   private final ShardContext context;
@@ -155,9 +157,41 @@ final class InputLimit {
 
   private int countIdleTicks() {
     InputPosition position = InputPosition.of(replica.getFrontier());
-    idleTickCount = position.equals(lastPosition) ? idleTickCount + 1 : 0;
+    idleTickCount = position.equals(lastPosition) && !awaitsLogQuorum() ? idleTickCount + 1 : 0;
     lastPosition = position;
     return idleTickCount;
+  }
+
+  /**
+   * Returns whether the limit must outlast the outage of a log below it. Records of a feed that no
+   * step awaits can wait for a step, so only its stage can merge frontiers into a false one.
+   */
+  private boolean awaitsLogQuorum() {
+    Frontier limit = requestedLimit;
+    if (processedInput == null
+        || limit == null
+        || !context.readsSteps()
+        || context.getStage().feeds().stream()
+            .allMatch(feed -> context.topology().feeds().get(feed).awaited())) {
+      return false;
+    }
+    List<GroupPosition> positions = replica.getFrontier().feeds();
+    return IntStream.range(0, positions.size())
+        .anyMatch(feed -> lacksLogQuorum(positions.get(feed), limit.feeds().get(feed)));
+  }
+
+  /** Counts the nodes that are down, because the live ones may be the empty targets of a repair. */
+  private boolean lacksLogQuorum(GroupPosition position, GroupPosition end) {
+    LogLocator locator = context.metadata().createLogLocator(null);
+    return IntStream.range(0, end.offsets().length)
+        .filter(logIndex -> position.getOffset(logIndex) < end.getOffset(logIndex))
+        .mapToObj(
+            logIndex ->
+                locator.getReplicaNodes(end.group().getLog(logIndex), position.getOffset(logIndex)))
+        .anyMatch(
+            nodes ->
+                nodes.stream().filter(nodeId -> !context.metadata().isLive(nodeId)).count()
+                    >= Replication.QUORUM);
   }
 
   private boolean advanceCheckpoint() {

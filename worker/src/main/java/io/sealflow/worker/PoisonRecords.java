@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class PoisonRecords {
   private static final RecordCodec<Marker> CODEC = RecordCodec.of(Marker.class);
 
+  /** About 5 s, in which a replica at a stop point reads the input on which it had failed. */
+  private static final int STOP_POINT_TICKS = 32;
+
   /**
    * A failed callback. It is tried again after a decision, or if the node starts with other limits.
    *
@@ -76,6 +79,11 @@ final class PoisonRecords {
    */
   private long recordCount;
 
+  /** The point of the stop that the last decision has skipped without a skip point, or null. */
+  private @Nullable Frontier skippedStopPoint;
+
+  private int ticksAfterStopPoint;
+
   PoisonRecords(
       ShardContext context,
       CheckpointStore store,
@@ -92,7 +100,13 @@ final class PoisonRecords {
   void load() {
     decisions = context.getPoisonDecisions();
     marker = store.readMarker(CODEC);
-    if (marker != null
+    skippedStopPoint = null;
+    ticksAfterStopPoint = 0;
+    if (marker != null && isSkippedFromCheckpoint(marker.stop)) {
+      // The file stays for later runs, until another failure replaces it.
+      skippedStopPoint = context.toFrontier(marker.stop.point());
+      clearMarker();
+    } else if (marker != null
         && (marker.stop.decisionCount() != decisions.size()
             || marker.timeoutMillis != timeout.toMillis()
             || marker.heapBytes != Runtime.getRuntime().maxMemory())) {
@@ -101,6 +115,29 @@ final class PoisonRecords {
     occurrences.loadOccurrences();
     occurrences.removeOccurrences(
         each -> isSkipped(each) ? !each.isCounted() : !isMarked(each.record()));
+  }
+
+  private boolean isSkippedFromCheckpoint(PoisonStop stop) {
+    return stop.decisionCount() == decisions.size() - 1
+        && stop.skipMode() == SkipMode.FROM_CHECKPOINT
+        && decisions.getLast().correction() == null
+        && decisions.getLast().skipPoint() == null
+        && decisions.getLast().record().equals(stop.record());
+  }
+
+  /**
+   * Returns whether no checkpoint should be taken yet. A replica that stopped at an equal record
+   * before the point of its failure may have skipped the wrong one, and can move the skip only from
+   * a checkpoint that precedes both.
+   */
+  boolean updateCheckpointSuspension(ShardReplica replica) {
+    if (skippedStopPoint != null
+        && (context.hasReached(getCheckpointedFrontier(), skippedStopPoint)
+            || (context.hasReached(replica.getCompletedFrontier(), skippedStopPoint)
+                && ++ticksAfterStopPoint > STOP_POINT_TICKS))) {
+      skippedStopPoint = null;
+    }
+    return skippedStopPoint != null;
   }
 
   /** Forgets all failures before a peer's checkpoint, which has other counts, is installed. */
@@ -301,10 +338,14 @@ final class PoisonRecords {
   }
 
   private void deleteMarker() {
+    clearMarker();
+    store.deleteMarker();
+  }
+
+  private void clearMarker() {
     finishEqualRecordReplay();
     equalRecordReplay = EqualRecordReplay.NOT_STARTED;
     marker = null;
-    store.deleteMarker();
   }
 
   /** Returns the end of the input that has succeeded before a failure, or null without one. */

@@ -165,9 +165,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return;
     }
     replica.onTick();
-    // A further jar needs a checkpoint before any output that this one fails to reproduce.
-    boolean isReproducing = replica.isRecomputing() && context.hasCorrection();
-    running.checkpointer().onTick(nodeCheckpointNanos, isDiskShort, isReproducing);
+    running
+        .checkpointer()
+        .onTick(nodeCheckpointNanos, isDiskShort, updateCheckpointSuspension(replica, isDiskShort));
     CheckpointDownload download = transfer.updateDownload(running, task.isBacklogged());
     if (download != running.download()) {
       state = new Running(replica, running.checkpointer(), running.limit(), download);
@@ -177,6 +177,19 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       start();
     }
     onReady();
+  }
+
+  /** Returns whether scheduled checkpoints must wait. */
+  private boolean updateCheckpointSuspension(ShardReplica replica, boolean isDiskShort) {
+    // A further jar needs a checkpoint before any output that this one fails to reproduce.
+    boolean isReproducing = replica.isRecomputing() && context.hasCorrection();
+    // Credit and disk space may depend on a checkpoint.
+    boolean mayMoveSkip =
+        poisonRecords.updateCheckpointSuspension(replica)
+            && !isDiskShort
+            && resources.hasSpillSpace().getAsBoolean()
+            && !replica.isInputPaused();
+    return isReproducing || mayMoveSkip;
   }
 
   @Override
