@@ -15,6 +15,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 /** The truncation of entries of an earlier release records where their rows end. */
@@ -94,6 +95,11 @@ class ReleasedRecordEndTest {
 
     @Override
     public boolean isExpired() {
+      return false;
+    }
+
+    @Override
+    public boolean hasUnreachableLog(IntPredicate isLive) {
       return false;
     }
 

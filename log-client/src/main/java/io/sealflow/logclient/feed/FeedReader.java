@@ -1,6 +1,7 @@
 package io.sealflow.logclient.feed;
 
 import io.sealflow.protocol.feed.FeedChunk;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ public interface FeedReader {
 
   /** Returns whether an unread entry lies below the truncation offset of its log. */
   boolean isExpired();
+
+  /**
+   * Returns whether, for some log that this read waits for, fewer than a quorum of the replicas
+   * answer, although more of them satisfy {@code isLive}.
+   */
+  boolean hasUnreachableLog(IntPredicate isLive);
 
   void close();
 }

@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogDependency;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads committed entries from whichever replicas can serve them. */
@@ -59,6 +60,9 @@ public interface Feeds {
 
     /** Returns whether an unread entry lies below the truncation offset of its log. */
     boolean isExpired();
+
+    /** See {@link FeedReader#hasUnreachableLog}. */
+    boolean hasUnreachableLog(IntPredicate isLive);
 
     void close();
   }

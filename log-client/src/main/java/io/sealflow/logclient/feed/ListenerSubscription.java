@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Passes the chunks of a {@link FeedReader} to a listener as they arrive. */
 final class ListenerSubscription implements Feeds.Subscription {
@@ -31,6 +32,11 @@ final class ListenerSubscription implements Feeds.Subscription {
   @Override
   public boolean isExpired() {
     return reader.isExpired();
+  }
+
+  @Override
+  public boolean hasUnreachableLog(IntPredicate isLive) {
+    return reader.hasUnreachableLog(isLive);
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.Replication;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -128,6 +129,14 @@ final class LogRoutes {
     return routes.stream().anyMatch(route -> route.offset < locator.getTruncationOffset(route.log));
   }
 
+  boolean hasUnreachableLog(IntPredicate isLive, IntPredicate isResponsive) {
+    return routes.stream()
+        .anyMatch(
+            route ->
+                countReplicas(route, isResponsive)
+                    < Math.min(Replication.QUORUM, countReplicas(route, isLive)));
+  }
+
   /** Returns whether a replica has reported an entry that has not arrived. */
   boolean hasUnreadEntries() {
     return routes.stream().anyMatch(route -> route.maxReportedOffset > route.offset);
@@ -244,6 +253,10 @@ final class LogRoutes {
             Math.max(route.maxReportedOffset, reply.committedOffsets()[index]);
       }
     }
+  }
+
+  private static long countReplicas(Route route, IntPredicate condition) {
+    return route.replicas.stream().filter(condition::test).count();
   }
 
   private static boolean isPinned(Route route, IntPredicate isChunkExpected) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +131,11 @@ final class RoutedReader implements FeedReader {
   @Override
   public boolean isExpired() {
     return routes.isExpired();
+  }
+
+  @Override
+  public boolean hasUnreachableLog(IntPredicate isLive) {
+    return (isWaiting || !hasChunk()) && routes.hasUnreachableLog(isLive, this::isResponsive);
   }
 
   @Override

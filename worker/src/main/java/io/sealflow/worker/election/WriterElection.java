@@ -44,6 +44,14 @@ public final class WriterElection {
     /** The writer has been fenced; its uncommitted entries may or may not be part of the log. */
     void onDeposed();
 
+    /**
+     * Returns whether the elected writer cannot read a part of its input. It then sends no
+     * heartbeats, but keeps writing until a successor fences it.
+     */
+    default boolean isInputUnreachable() {
+      return false;
+    }
+
     /** Returns whether this node would have to catch up before it could write. */
     default boolean isLagging() {
       return false;
@@ -117,7 +125,9 @@ public final class WriterElection {
     }
     boolean isStalled = !isElected || writer.getCommittedOffset() < writer.getNextOffset();
     stalledTickCount = isStalled ? stalledTickCount + 1 : 0;
-    return stalledTickCount > MAX_STALLED_TICKS ? List.of() : candidates.get();
+    return stalledTickCount > MAX_STALLED_TICKS || listener.isInputUnreachable()
+        ? List.of()
+        : candidates.get();
   }
 
   private void openWriter() {

@@ -11,6 +11,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A read of the logs of one group, and the position up to which its owner has processed them. */
@@ -125,6 +126,10 @@ public final class FeedInput {
     reader = readerFactory.apply(tracker.getPosition().offsets());
     reader.setReadAhead(limit == null);
     requestedStep = 0;
+  }
+
+  public boolean hasUnreachableLog(IntPredicate isLive) {
+    return reader.hasUnreachableLog(isLive);
   }
 
   boolean isLagging() {

@@ -40,6 +40,11 @@ final class CutWriter {
   private static final long CUT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_UNCOMMITTED_CUTS = 256;
 
+  static final Duration INPUT_CHECK_PERIOD = Duration.ofSeconds(1);
+
+  /** Twice the time after which the controllers record a silent node as down. */
+  private static final int MAX_FAILED_INPUT_CHECKS = 10;
+
   private static final int WINDOW_BYTES = 1 << 20;
 
   private final EventLoop loop;
@@ -61,6 +66,7 @@ final class CutWriter {
   private List<GroupPosition> lastPositions = List.of();
   private long lastStep;
   private long lastCutNanos;
+  private int failedInputCheckCount;
   private boolean hasAdvanced;
   private boolean isActive;
   private boolean isCutScheduled;
@@ -155,6 +161,19 @@ final class CutWriter {
         ? new PausedCuts(
             stageId, inputs.stream().map(input -> input.getTracker().getPosition()).toList())
         : null;
+  }
+
+  /** Must be called once in each {@link #INPUT_CHECK_PERIOD}. */
+  void checkInputs() {
+    boolean hasFailed =
+        lastCutSubscription != null
+            ? lastCutSubscription.hasUnreachableLog(metadata::isLive)
+            : inputs.stream().anyMatch(input -> input.hasUnreachableLog(metadata::isLive));
+    failedInputCheckCount = hasFailed ? failedInputCheckCount + 1 : 0;
+  }
+
+  boolean isInputUnreachable() {
+    return failedInputCheckCount >= MAX_FAILED_INPUT_CHECKS;
   }
 
   void close() {

@@ -27,6 +27,9 @@ import java.util.TreeMap;
 public final class SequencerRole {
   private static final Duration CONNECT_PERIOD = Duration.ofMillis(50);
 
+  /** For this long, a sequencer that was deposed with an unreachable input has the last rank. */
+  private static final Duration DEMOTION_PERIOD = Duration.ofMinutes(2);
+
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
@@ -60,6 +63,10 @@ public final class SequencerRole {
             });
     node.metrics().addCollector(this::collectMetrics);
     node.loop().scheduleRepeating(CONNECT_PERIOD, this::connectToNextServer);
+    node.loop()
+        .scheduleRepeating(
+            CutWriter.INPUT_CHECK_PERIOD,
+            () -> activeWriters.values().forEach(CutWriter::checkInputs));
     metadata.addListener(this::onMetadataChange);
     updateNodes();
     joinElections();
@@ -138,6 +145,7 @@ public final class SequencerRole {
 
   private final class StageListener implements WriterElection.Listener {
     private final int stage;
+    private long demotionEndNanos = Long.MIN_VALUE;
 
     StageListener(int stage) {
       this.stage = stage;
@@ -158,7 +166,21 @@ public final class SequencerRole {
 
     @Override
     public void onDeposed() {
+      if (isInputUnreachable()) {
+        demotionEndNanos = node.loop().getMonotonicNanos() + DEMOTION_PERIOD.toNanos();
+      }
       Objects.requireNonNull(activeWriters.remove(stage)).close();
+    }
+
+    @Override
+    public boolean isInputUnreachable() {
+      CutWriter writer = activeWriters.get(stage);
+      return writer != null && writer.isInputUnreachable();
+    }
+
+    @Override
+    public boolean isLagging() {
+      return node.loop().getMonotonicNanos() < demotionEndNanos;
     }
   }
 }
