@@ -282,6 +282,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A restore undid later revocations](bug-restore-undoes-revocations.md)
 - [A restored copy took over the original's nodes](bug-restored-copy.md)
 - [Restored state was several times larger than the original](bug-restored-strings.md)
+- [A leader without links to some nodes or clients blocked producers](bug-partitioned-leader.md)
 - [A sequencer that could not read its input was never replaced](bug-partitioned-sequencer.md)
 - [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
 - [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)

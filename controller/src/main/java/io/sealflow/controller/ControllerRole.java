@@ -34,9 +34,11 @@ import io.sealflow.controller.shard.StorageAlarmService;
 import io.sealflow.controller.shard.SubscriptionService;
 import io.sealflow.controller.shard.Truncator;
 import io.sealflow.controller.store.MetadataStateMachine;
+import io.sealflow.logclient.control.ForwardedPeer;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeSpec;
@@ -96,8 +98,15 @@ public final class ControllerRole implements AutoCloseable {
     this.logCloserFactory = logCloserFactory;
     List<NodeSpec> initialNodes = List.copyOf(declaredNodes);
     this.declaredNodes = () -> initialNodes;
-    leaderNetwork = new LeaderNetwork(context.network());
+    leaderNetwork = new LeaderNetwork(context.network(), agent::getPeerWithFallback);
     context.network().setHandler(Call.class, this::handleCall);
+    context
+        .network()
+        .setHandler(
+            ForwardedCall.class,
+            (proxy, message) ->
+                handleCall(ForwardedPeer.createForCaller(proxy, message), message.call()));
+    new MessageForwarder(context.network(), agent.getControllerClient().getControllerIds());
     context.metrics().addCollector(this::collectMetrics);
     stateMachine.getMetadata().addListener(this::publishAsFollower);
     consensus.start(new ConsensusListener());

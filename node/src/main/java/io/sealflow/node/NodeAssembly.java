@@ -243,6 +243,7 @@ public final class NodeAssembly {
         context,
         getMetadata(),
         agent::getLeaderId,
+        agent::getPeerWithFallback,
         new BarrierReporter.Sources(
             pipeline,
             this::getShardStatuses,

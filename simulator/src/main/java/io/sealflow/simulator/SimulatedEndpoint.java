@@ -107,7 +107,12 @@ final class SimulatedEndpoint implements Network {
 
   void receive(int senderAddress, byte[] encodedMessage) {
     Message message = MessageCodec.decode(new WireReader(encodedMessage));
-    if (!dispatcher.dispatch(getPeer(senderAddress), message)) {
+    dispatchMessage(getPeer(senderAddress), message);
+  }
+
+  @Override
+  public void dispatchMessage(Peer sender, Message message) {
+    if (!dispatcher.dispatch(sender, message)) {
       network.countRefusal();
     }
   }

@@ -158,6 +158,14 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public void dispatchMessage(Peer sender, Message message) {
+    BiConsumer<Peer, Message> handler = handlers.get(message.getClass());
+    if (handler != null) {
+      loop.runGuarded(() -> handler.accept(sender, message));
+    }
+  }
+
+  @Override
   public <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler) {
     handlers.put(type, (peer, message) -> handler.accept(peer, type.cast(message)));
   }
@@ -317,10 +325,7 @@ public final class NettyNetwork implements Network {
         throw new WireFormatException(
             principal + " may not send " + message.getClass().getSimpleName());
       }
-      BiConsumer<Peer, Message> handler = handlers.get(message.getClass());
-      if (handler != null) {
-        loop.runGuarded(() -> handler.accept(sender, message));
-      }
+      dispatchMessage(sender, message);
     }
   }
 

@@ -55,6 +55,7 @@ public final class NodeAgent {
   private final ControllerClient controllers;
   private final MetadataFollower follower;
   private final MetadataServer server;
+  private final FallbackRouter fallbackRouter;
   private final DiskIdentityStore identityStore;
   private final NodeRegistrar registrar;
   private final Throttle sendThrottle;
@@ -92,6 +93,7 @@ public final class NodeAgent {
     RelayTree tree = new RelayTree(nodeId);
     controllers = new ControllerClient(loop, network, controllerIds);
     follower = new MetadataFollower(loop, network, controllers, MetadataScope.NODE, tree, nodeId);
+    fallbackRouter = new FallbackRouter(context, follower.getMetadata(), controllerIds);
     identityStore = new DiskIdentityStore(loop, context.disk());
     // The first listener, so that the position is written before any role acts on a change.
     follower
@@ -136,6 +138,11 @@ public final class NodeAgent {
   /** Returns the leader that the path of the metadata leads to, or a negative number. */
   public int getLeaderId() {
     return follower.getLeaderStatus().leaderId();
+  }
+
+  /** Returns a peer whose messages another controller forwards while the direct link is down. */
+  public Peer getPeerWithFallback(int nodeId) {
+    return fallbackRouter.getPeer(nodeId);
   }
 
   public ControllerClient getControllerClient() {

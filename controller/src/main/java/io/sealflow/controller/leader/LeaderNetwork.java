@@ -8,14 +8,17 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /** A view of a node's network whose handlers are set anew in each term of leadership. */
 public final class LeaderNetwork implements Network {
   private final Network network;
+  private final IntFunction<Peer> peers;
   private final Set<Class<?>> registeredTypes = new HashSet<>();
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
 
-  public LeaderNetwork(Network network) {
+  public LeaderNetwork(Network network, IntFunction<Peer> peers) {
+    this.peers = peers;
     this.network = network;
   }
 
@@ -25,7 +28,12 @@ public final class LeaderNetwork implements Network {
 
   @Override
   public Peer getPeer(int nodeId) {
-    return network.getPeer(nodeId);
+    return peers.apply(nodeId);
+  }
+
+  @Override
+  public void dispatchMessage(Peer sender, Message message) {
+    network.dispatchMessage(sender, message);
   }
 
   @Override

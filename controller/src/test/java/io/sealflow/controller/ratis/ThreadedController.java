@@ -176,6 +176,11 @@ final class ThreadedController extends ValueState
   }
 
   @Override
+  public void dispatchMessage(Peer sender, Message message) {
+    throw new UnsupportedOperationException("Raft messages are not forwarded");
+  }
+
+  @Override
   public <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler) {
     handlers.put(type, (peer, message) -> handler.accept(peer, type.cast(message)));
   }

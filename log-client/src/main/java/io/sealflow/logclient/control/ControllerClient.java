@@ -13,12 +13,14 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class ControllerClient {
   private final EventLoop loop;
   private final Network network;
   private final List<Integer> controllerIds;
+  private final CallRouter router;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
   private int leaderId;
   private CallStamp latestStamp = CallStamp.NONE;
@@ -46,11 +49,13 @@ public final class ControllerClient {
     this.network = network;
     this.controllerIds = List.copyOf(controllerIds);
     leaderId = controllerIds.get(0);
-    network.setHandler(CallReply.class, this::handleReply);
-    network.setHandler(CallFailure.class, this::handleFailure);
-    network.setHandler(NotLeader.class, this::handleNotLeader);
-    network.setHandler(CallPending.class, this::handlePending);
-    network.setHandler(StaleStamp.class, this::handleStaleStamp);
+    router = new CallRouter(loop, network, this.controllerIds);
+    ForwardedPeer.registerHandler(network);
+    setAnswerHandler(CallReply.class, this::handleReply);
+    setAnswerHandler(CallFailure.class, this::handleFailure);
+    setAnswerHandler(NotLeader.class, this::handleNotLeader);
+    setAnswerHandler(CallPending.class, this::handlePending);
+    setAnswerHandler(StaleStamp.class, this::handleStaleStamp);
   }
 
   /**
@@ -89,6 +94,15 @@ public final class ControllerClient {
     }
   }
 
+  private <M extends Message> void setAnswerHandler(Class<M> type, BiConsumer<Peer, M> handler) {
+    network.setHandler(
+        type,
+        (peer, answer) -> {
+          router.recordAnswer(peer);
+          handler.accept(peer, answer);
+        });
+  }
+
   private void handleReply(Peer peer, CallReply reply) {
     PendingCall<?> call = calls.get(reply.callId());
     if (call != null) {
@@ -115,6 +129,7 @@ public final class ControllerClient {
     boolean hasHint = controllerIds.contains(message.leaderId());
     if (hasHint) {
       leaderId = message.leaderId();
+      router.recordLeaderHint(peer.getNodeId(), leaderId);
     } else {
       skipController(call.targetId);
     }
@@ -194,7 +209,7 @@ public final class ControllerClient {
       isFirstCopy = false;
       targetId = leaderId;
       sendCount++;
-      network.getPeer(targetId).send(message);
+      router.sendCall(targetId, message);
       setTimer(getBackoff(FIRST_RETRY_DELAY), this::retry);
     }
 
@@ -235,6 +250,7 @@ public final class ControllerClient {
 
     private void retry() {
       if (!isTargetResponsive) {
+        router.recordTimeout(targetId);
         skipController(targetId);
       }
       send();

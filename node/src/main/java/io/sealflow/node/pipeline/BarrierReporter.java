@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class BarrierReporter {
   private final NodeContext context;
   private final ClusterMetadata metadata;
   private final IntSupplier leaderId;
+  private final IntFunction<Peer> peers;
   private final Sources sources;
   private final BacklogDetector backlogs;
   private EventLoop.@Nullable Timer timer;
@@ -50,10 +53,15 @@ public final class BarrierReporter {
 
   /** {@code leaderId} returns a negative number while no leader is known. */
   public BarrierReporter(
-      NodeContext context, ClusterMetadata metadata, IntSupplier leaderId, Sources sources) {
+      NodeContext context,
+      ClusterMetadata metadata,
+      IntSupplier leaderId,
+      IntFunction<Peer> peers,
+      Sources sources) {
     this.context = context;
     this.metadata = metadata;
     this.leaderId = leaderId;
+    this.peers = peers;
     this.sources = sources;
     backlogs = new BacklogDetector(context.loop(), metadata, sources.statuses);
     metadata.addListener(
@@ -86,7 +94,7 @@ public final class BarrierReporter {
     if (!Arrays.equals(content, lastContent) || ++unchangedPollCount >= POLLS_PER_REPETITION) {
       lastContent = content;
       unchangedPollCount = 0;
-      context.network().getPeer(leaderId.getAsInt()).send(report.withSequence(++sequence));
+      peers.apply(leaderId.getAsInt()).send(report.withSequence(++sequence));
     }
   }
 

@@ -16,4 +16,7 @@ public interface Network {
 
   /** Sets the only handler of {@code type}. A message without a handler is dropped. */
   <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler);
+
+  /** Handles {@code message} as if it had arrived from {@code sender}, which must be a node. */
+  void dispatchMessage(Peer sender, Message message);
 }
