@@ -361,3 +361,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`verify` missed clock reads through `Calendar` and method references](bug-verify-clock-reads.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
 - [Window state was counted by objects, not by bytes](bug-window-state-estimate.md)
+- [Two imports read a recreated topic whose predecessor was empty](bug-kafka-empty-topic-recreated.md)
+- [`produce` stored the fingerprint of other contents than it sent](bug-produce-changed-file.md)
+- [A repeated `produce` confirmed lines that it had rejected as misspelt](bug-produce-former-misspelling.md)
+- [A reserved producer name got 503 for good](bug-reserved-name-status.md)

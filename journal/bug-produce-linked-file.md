@@ -11,3 +11,9 @@
 **Cost.** None.
 
 **Test.** `InputSelectionTest.linkedFileIsSentOnceUnlessTheRepeatedInputHasSentItTwice`.
+
+## Hard links
+
+An independent, model-run test of the clients found that a hard link still doubled the records, because it has a real path of its own.
+A command now groups its files by inode and contents, and sends one link of each. Storing the others as skipped was rejected: they would count as complete even if the command then failed. Stored fingerprints are unchanged, so two links that no command names together count as two files.
+The test is `InputIdentityTest.hardLinkIsSentOnceUnlessTheRepeatedInputHasSentItTwice`.

@@ -97,7 +97,8 @@ final class ProduceCommand implements Callable<Integer> {
     InputSelection all = InputSelection.selectAll(listFiles());
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
-      try (Producer producer = client.openProducer(createOptions(admin, all)).join();
+      ProducerOptions options = createOptions(admin, all);
+      try (Producer producer = client.openProducer(options).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
         Long sealTime =
             sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
@@ -111,7 +112,7 @@ final class ProduceCommand implements Callable<Integer> {
                         .join());
         InputSelection selection = selectFiles(all, numbering);
         Input input = beginInput(numbering, selection, producer);
-        InputSender sender = sendInput(selection, producer, input, rejections);
+        InputSender sender = sendInput(selection, producer, options, input, rejections);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -171,9 +172,7 @@ final class ProduceCommand implements Callable<Integer> {
           .getErr()
           .printf(
               "Skipping %,d of %,d files, which %s. --new-input saves them again.%n",
-              skippedCount,
-              all.paths().size(),
-              selection.skipped().isEmpty() ? "are named twice" : "were sent before");
+              skippedCount, all.paths().size(), selection.describeSkippedFiles());
     }
     return selection;
   }
@@ -243,13 +242,18 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   private InputSender sendInput(
-      InputSelection selection, Producer producer, Input input, RejectionFile rejections)
+      InputSelection selection,
+      Producer producer,
+      ProducerOptions options,
+      Input input,
+      RejectionFile rejections)
       throws IOException {
     InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
     sender.allowEmptySurplusCells(
         input.files() != null && input.files().isFromEarlierRelease()
             ? Long.MAX_VALUE
             : producer.getLegacySequenceCount());
+    sender.setInputImmutable(options.isInputImmutable());
     sender.setRequiresValidHeader(!input.isComplete());
     if (input.endSequence() != null) {
       sender.setEndSequence(input.endSequence());
@@ -261,7 +265,7 @@ final class ProduceCommand implements Callable<Integer> {
     if (selection.paths().isEmpty()) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
-    sender.sendFiles(selection.getSentPaths(), producer, target, sequence);
+    sender.sendFiles(selection, producer, target, sequence);
     (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealInput()).join();
     return sender;
   }

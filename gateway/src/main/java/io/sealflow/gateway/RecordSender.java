@@ -47,6 +47,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long duplicateCount;
   private boolean hasConflict;
   private boolean requiresValidHeader;
+  private boolean isInputImmutable;
 
   public RecordSender(Producer producer, long firstSequence, RejectionListener listener) {
     this(producer, producer::sendParsedBatch, firstSequence, listener);
@@ -82,6 +83,11 @@ public final class RecordSender implements Consumer<ParsedRows> {
     requiresValidHeader = isRequired;
   }
 
+  /** Declares that each retry has the text that was first sent under its sequence number. */
+  public void setInputImmutable(boolean isImmutable) {
+    isInputImmutable = isImmutable;
+  }
+
   @Override
   public void accept(ParsedRows parsed) {
     if (requiresValidHeader
@@ -96,6 +102,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
             .rejectRowsAfter(
                 endSequence - firstSequence,
                 "the line was malformed when this input was first sent; send it in a file of its own");
+    rows = isInputImmutable ? rejectFormerMisspellings(rows) : rows;
     rows.rejections().forEach(this::handleMalformedRecord);
     if (rows.batch().rowCount() > 0) {
       long[] sequences = Arrays.stream(rows.lines()).map(this::getSequence).toArray();
@@ -153,6 +160,31 @@ public final class RecordSender implements Consumer<ParsedRows> {
     return Math.addExact(firstSequence, line - 1);
   }
 
+  /** Immutable input counts as saved unless its values show a forgotten gap, but keys do not. */
+  private ParsedRows rejectFormerMisspellings(ParsedRows rows) {
+    String reason =
+        "a key of this record was a misspelling by the source's definition when it was first sent, and that outcome is no longer remembered";
+    return rows.rejectRows(
+        rows.formerMisspellings().stream()
+            .filter(this::mayBeForgottenGap)
+            .map(
+                row ->
+                    new Rejection(
+                        row.line(), ProducerException.Code.OUTCOME_UNKNOWN.name(), reason))
+            .distinct()
+            .toList());
+  }
+
+  private boolean mayBeForgottenGap(ParsedRows.FormerMisspelling row) {
+    long sequence = getSequence(row.line());
+    EarlierDefinition earlier =
+        sequence <= previousLastSequence ? producer.findEarlierDefinition(sequence) : null;
+    return earlier != null
+        && earlier.outcome() == EarlierDefinition.Outcome.UNKNOWN
+        && row.absentField() < earlier.schema().size()
+        && row.addedField() >= earlier.schema().size();
+  }
+
   private void completeBatch(PendingBatch pending) {
     long[] lines = pending.rows.lines();
     List<SendResult.Refusal> refusals = pending.result.join().refusals();
@@ -183,6 +215,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
             ? producer.findEarlierDefinition(sequence)
             : null;
     if (earlier == null
+        || rejection.code().equals(ProducerException.Code.OUTCOME_UNKNOWN.name())
         || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
         || (!earlier.hasOtherFormats() && earlier.schema().size() == producer.getSchema().size())) {
       reportRejection(rejection, null);

@@ -237,6 +237,36 @@ class ChangedSourceRetryTest {
     }
   }
 
+  @Test
+  void forgottenMisspellingsAreNotConfirmedAfterTheirKeyBecomesAField() throws Exception {
+    String template =
+        """
+        pipeline: changes
+        sources:
+          cards: {fields: {id: int64, refund: {type: int64, optional: true}%s}}
+        sinks: [cards]
+        """;
+    String text =
+        """
+        {"id":1,"refunds":2}
+        {"id":2,"refund":null,"refunds":2}
+        {"id":3}
+        """
+            .repeat(10_000);
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var _ = new DeployedPipeline(cluster, template.formatted(""), 1)) {
+      assertThat(produceText("cards", text, "--producer=0")).startsWith("20000 saved");
+      replacePipeline(template.formatted(", refunds: {type: int64, optional: true}"));
+
+      assertThat(produceText("cards", text, "--producer=0"))
+          .startsWith("0 saved, 20000 already saved, 10000 rejected");
+      assertThat(produceText("cards", text, "--producer=1")).startsWith("30000 saved");
+      assertThat(produceText("cards", text, "--producer=1"))
+          .startsWith("0 saved, 30000 already saved");
+    }
+  }
+
   private void replacePipeline(String text) throws Exception {
     Path file = Files.writeString(directory.resolve("changed.yaml"), text);
     CommandResult result =

@@ -17,8 +17,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Expands the paths that users name as input. */
 public final class InputFiles {
   /** Parts of this size are hashed in parallel. Stored fingerprints depend on it. */
-  private static final long HASHED_PART_BYTES = 8 << 20;
+  static final int HASHED_PART_BYTES = 8 << 20;
 
   private static final int READ_BYTES = 16 << 10;
 
@@ -82,14 +84,33 @@ public final class InputFiles {
    * Hashes of real paths and contents: of all files together, and of each as if it were alone.
    *
    * @param aliases these hashes by those of earlier releases, which decoded paths by the locale
+   * @param summaries what was hashed, by the path as it was named
    */
-  public record Fingerprints(long combined, List<Long> files, Map<Long, Long> aliases) {
+  public record Fingerprints(
+      long combined, List<Long> files, Map<Long, Long> aliases, Map<Path, FileSummary> summaries) {
+    Fingerprints(long combined, List<Long> files, Map<Long, Long> aliases) {
+      this(combined, files, aliases, Map.of());
+    }
+
     Fingerprints(long combined, List<Long> files) {
       this(combined, files, Map.of());
     }
   }
 
-  private record FileSummary(Path realPath, byte[] contents) {}
+  /**
+   * A regular file at the time when it was hashed.
+   *
+   * @param fileKey equal for all hard links to the file
+   * @param partHashes hexadecimal
+   */
+  public record FileSummary(Path realPath, Object fileKey, long size, List<String> partHashes) {
+    private byte[] encodeContents() {
+      ByteArrayOutputStream contents = new ByteArrayOutputStream();
+      contents.writeBytes(("\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
+      partHashes.forEach(hash -> contents.writeBytes(HexFormat.of().parseHex(hash)));
+      return contents.toByteArray();
+    }
+  }
 
   /** Returns null unless all inputs are regular files. */
   static @Nullable Fingerprints computeFingerprints(List<Path> files) throws IOException {
@@ -103,8 +124,11 @@ public final class InputFiles {
       }
     }
     List<FileSummary> summaries = new ArrayList<>();
+    Map<Path, FileSummary> summariesByPath = new HashMap<>();
     for (Path file : files) {
-      summaries.add(new FileSummary(file.toRealPath(), summarizeFile(file)));
+      FileSummary known = summariesByPath.get(file);
+      summaries.add(known != null ? known : summarizeFile(file));
+      summariesByPath.put(file, summaries.getLast());
     }
     Fingerprints current = hashSummaries(summaries, InputFiles::getPathBytes);
     Fingerprints legacy =
@@ -113,7 +137,7 @@ public final class InputFiles {
     for (int index = 0; index < files.size(); index++) {
       aliases.putIfAbsent(legacy.files().get(index), current.files().get(index));
     }
-    return new Fingerprints(current.combined(), current.files(), aliases);
+    return new Fingerprints(current.combined(), current.files(), aliases, summariesByPath);
   }
 
   /** Unlike Path.toString, a URI keeps the bytes of {@code path} in every locale. */
@@ -130,34 +154,37 @@ public final class InputFiles {
     for (FileSummary summary : summaries) {
       byte[] path = pathEncoder.apply(summary.realPath());
       digest.update(path);
-      digest.update(summary.contents());
+      byte[] contents = summary.encodeContents();
+      digest.update(contents);
       MessageDigest fileDigest = createDigest();
       fileDigest.update(path);
-      fingerprints.add(ByteBuffer.wrap(fileDigest.digest(summary.contents())).getLong());
+      fingerprints.add(ByteBuffer.wrap(fileDigest.digest(contents)).getLong());
     }
     return new Fingerprints(ByteBuffer.wrap(digest.digest()).getLong(), fingerprints);
   }
 
-  private static byte[] summarizeFile(Path file) throws IOException {
-    ByteArrayOutputStream summary = new ByteArrayOutputStream();
-    long size = Files.size(file);
-    summary.writeBytes(("\0" + size + "\0").getBytes(StandardCharsets.UTF_8));
+  private static FileSummary summarizeFile(Path file) throws IOException {
+    Path realPath = file.toRealPath();
+    Object fileKey = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
     try (FileChannel channel = FileChannel.open(file)) {
-      LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
-          .parallel()
-          .mapToObj(part -> hashPart(channel, part * HASHED_PART_BYTES))
-          .toList()
-          .forEach(summary::writeBytes);
+      long size = channel.size();
+      List<String> partHashes =
+          LongStream.range(0, Math.ceilDiv(size, HASHED_PART_BYTES))
+              .parallel()
+              .mapToObj(part -> hashPart(channel, part * HASHED_PART_BYTES, size))
+              .toList();
+      return new FileSummary(
+          realPath, Objects.requireNonNullElse(fileKey, realPath), size, partHashes);
     }
-    return summary.toByteArray();
   }
 
-  private static byte[] hashPart(FileChannel channel, long start) {
+  private static String hashPart(FileChannel channel, long start, long fileSize) {
+    long end = Math.min(fileSize, start + HASHED_PART_BYTES);
     MessageDigest digest = createDigest();
     ByteBuffer buffer = ByteBuffer.allocate(READ_BYTES);
     try {
-      for (long position = start; position < start + HASHED_PART_BYTES; ) {
-        buffer.clear().limit((int) Math.min(READ_BYTES, start + HASHED_PART_BYTES - position));
+      for (long position = start; position < end; ) {
+        buffer.clear().limit((int) Math.min(READ_BYTES, end - position));
         int count = channel.read(buffer, position);
         if (count < 0) {
           break;
@@ -168,10 +195,10 @@ public final class InputFiles {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    return digest.digest();
+    return HexFormat.of().formatHex(digest.digest());
   }
 
-  private static MessageDigest createDigest() {
+  static MessageDigest createDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {

@@ -4,10 +4,14 @@ import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -78,14 +82,37 @@ public record InputSelection(
     return sentPaths;
   }
 
+  /** Opens a selected {@code path}. Reading fails where a file differs from its fingerprint. */
+  InputStream openFile(Path path) throws IOException {
+    InputFiles.FileSummary summary = findSummary(path);
+    return summary == null ? InputFiles.openFile(path) : new VerifiedFileStream(path, summary);
+  }
+
+  private InputFiles.@Nullable FileSummary findSummary(Path path) {
+    return fingerprints == null ? null : fingerprints.summaries().get(path);
+  }
+
+  /** Returns why some of {@code paths} are not sent, as the predicate of a sentence. */
+  public String describeSkippedFiles() {
+    if (skipped.isEmpty()) {
+      return "are named twice";
+    }
+    return groupHardLinks().isEmpty() ? "were sent before" : "were sent before or are named twice";
+  }
+
   /** Returns null for a stream, and for more files than a history holds. */
   public @Nullable FileSet getFileSet() {
     List<Long> sent = filterFiles(file -> !skipped.contains(file));
+    // A stored skip means that the file is complete, which a link to a sent file is not yet.
+    Set<Long> complete = new HashSet<>(skipped);
+    groupHardLinks().stream()
+        .filter(links -> !skipped.containsAll(links))
+        .forEach(complete::removeAll);
     return fingerprints == null || paths.size() > MAX_FILE_COUNT
         ? null
         : new FileSet(
             skipsDuplicates ? sent.stream().distinct().toList() : sent,
-            filterFiles(skipped::contains),
+            filterFiles(complete::contains),
             false);
   }
 
@@ -124,6 +151,10 @@ public record InputSelection(
                 .filter(input -> input.firstSequence() <= firstSequence)
                 .toList());
     candidates.forEach(input -> getFiles(input).sent().forEach(complete::remove));
+    if (candidates.getFirst().files() != null
+        && !getFiles(candidates.getFirst()).isFromEarlierRelease()) {
+      addHardLinks(complete, Set.copyOf(getFiles(candidates.getFirst()).sent()));
+    }
     return skipFiles(complete::contains, !mayHaveDuplicates(candidates.getFirst()));
   }
 
@@ -147,7 +178,41 @@ public record InputSelection(
           "the input has %,d files, and only %,d can be recognized in a later command. Send fewer, or pass --new-input"
               .formatted(paths.size(), MAX_FILE_COUNT));
     }
-    return skipFiles(findCompleteFiles(inputs)::contains, true);
+    Set<Long> complete = findCompleteFiles(inputs);
+    addHardLinks(complete, Set.of());
+    return skipFiles(complete::contains, true);
+  }
+
+  /**
+   * Adds to {@code skippedFiles} each link whose file another link covers. Those in {@code
+   * numberedFiles} are still sent, so that all lines keep their numbers.
+   */
+  private void addHardLinks(Set<Long> skippedFiles, Set<Long> numberedFiles) {
+    for (Set<Long> links : groupHardLinks()) {
+      boolean isCovered =
+          links.stream()
+              .anyMatch(link -> skippedFiles.contains(link) || numberedFiles.contains(link));
+      links.stream()
+          .skip(isCovered ? 0 : 1)
+          .filter(link -> !numberedFiles.contains(link))
+          .forEach(skippedFiles::add);
+    }
+  }
+
+  /** Returns the fingerprints of each file that has several real paths among {@code paths}. */
+  private List<Set<Long>> groupHardLinks() {
+    List<Long> files = filterFiles(_ -> true);
+    Map<List<Object>, Set<Long>> linksByFile = new HashMap<>();
+    for (int index = 0; index < files.size(); index++) {
+      InputFiles.FileSummary summary = findSummary(paths.get(index));
+      if (summary != null) {
+        linksByFile
+            .computeIfAbsent(
+                List.of(summary.fileKey(), summary.partHashes()), _ -> new LinkedHashSet<>())
+            .add(files.get(index));
+      }
+    }
+    return linksByFile.values().stream().filter(links -> links.size() > 1).toList();
   }
 
   private static Set<Long> findCompleteFiles(List<Input> inputs) {

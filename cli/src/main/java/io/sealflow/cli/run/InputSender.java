@@ -36,6 +36,7 @@ public final class InputSender {
   private final AtomicLong lastProgressNanos = new AtomicLong();
   private volatile boolean hasConflict;
   private volatile boolean requiresValidHeader;
+  private volatile boolean isInputImmutable;
   private volatile long legacySequenceCount;
   private volatile long endSequence = Long.MAX_VALUE;
 
@@ -57,6 +58,11 @@ public final class InputSender {
   /** As {@link RecordSender#setRequiresValidHeader}, for all inputs. */
   public void setRequiresValidHeader(boolean isRequired) {
     requiresValidHeader = isRequired;
+  }
+
+  /** As {@link RecordSender#setInputImmutable}, for all inputs. */
+  public void setInputImmutable(boolean isImmutable) {
+    isInputImmutable = isImmutable;
   }
 
   /** Sends all records, waits for their outcomes, and returns the next sequence number. */
@@ -83,8 +89,12 @@ public final class InputSender {
    * retries, because lines that share a checksum are compared only together.
    */
   public void sendFiles(
-      List<Path> files, Producer producer, RecordSender.BatchSender batchSender, long firstSequence)
+      InputSelection selection,
+      Producer producer,
+      RecordSender.BatchSender batchSender,
+      long firstSequence)
       throws IOException {
+    List<Path> files = selection.getSentPaths();
     RecordSender.BatchSender limited = limitBytes(batchSender);
     long lastUsedSequence = producer.getLastSavedSequence();
     Queue<RecordSender> unfinished = new ArrayDeque<>();
@@ -99,7 +109,7 @@ public final class InputSender {
         sendRecords(
             name,
             new IdlePollingStream(
-                InputFiles.openFile(files.get(index)),
+                selection.openFile(files.get(index)),
                 () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
             getInputSchema(producer, sequence),
             CompletableFuture.completedFuture(sender),
@@ -157,6 +167,7 @@ public final class InputSender {
     sender.allowEmptySurplusCells(legacySequenceCount);
     sender.setEndSequence(endSequence);
     sender.setRequiresValidHeader(requiresValidHeader);
+    sender.setInputImmutable(isInputImmutable);
     return sender;
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.sealflow.api.Schema;
 import io.sealflow.model.text.FieldNames;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.model.text.ValueText;
@@ -15,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +32,11 @@ public final class JsonRecordParser {
   private final RowAssembler assembler;
   private final FieldNames names;
 
+  /** The fewest fields of a schema under which the text may have been sent. */
+  private final int minFieldCount;
+
+  private final Map<Integer, List<Integer>> formerlyMisspeltFields = new HashMap<>();
+
   // Of the record in progress.
   private final BitSet exactFields = new BitSet();
   private final List<String> misspeltKeys = new ArrayList<>();
@@ -41,6 +49,11 @@ public final class JsonRecordParser {
   JsonRecordParser(RowAssembler assembler) {
     this.assembler = assembler;
     names = new FieldNames(assembler.getSchema());
+    minFieldCount =
+        assembler.earlierSchemas.stream()
+            .mapToInt(Schema::size)
+            .min()
+            .orElse(assembler.getSchema().size());
   }
 
   /** Adds the record {@code text}, or its rejection, under the number {@code line}. */
@@ -69,7 +82,22 @@ public final class JsonRecordParser {
     } catch (IOException exception) {
       assembler.failRecord("invalid text: " + exception.getMessage());
     }
+    findFormerMisspellings(line);
     assembler.endRecord(line);
+  }
+
+  private void findFormerMisspellings(long line) {
+    for (int added = minFieldCount; added < assembler.getSchema().size(); added++) {
+      if (assembler.isAbsent(added)) {
+        continue;
+      }
+      for (int field :
+          formerlyMisspeltFields.computeIfAbsent(added, names::findFormerlyMisspeltFields)) {
+        if (assembler.isAbsent(field)) {
+          assembler.addFormerMisspelling(new ParsedRows.FormerMisspelling(line, field, added));
+        }
+      }
+    }
   }
 
   public void flush() {

@@ -19,15 +19,24 @@ import org.jspecify.annotations.Nullable;
  * @param surplusRows the rejections that rows of {@code batch} would have if empty surplus cells
  *     were not allowed
  * @param headerViolation why only an earlier schema accepts the CSV header, or null
+ * @param formerMisspellings those of the rows of {@code batch}, if the text may have been sent
+ *     before
  */
 public record ParsedRows(
     Batch batch,
     long[] lines,
     List<Rejection> rejections,
     List<Rejection> surplusRows,
-    @Nullable String headerViolation) {
+    @Nullable String headerViolation,
+    List<FormerMisspelling> formerMisspellings) {
   /** A record that is not saved. */
   public record Rejection(long line, String code, String reason) {}
+
+  /**
+   * A row that has the key of {@code addedField} and lacks that of {@code absentField}. A
+   * definition with only the latter field has rejected that key as its misspelling.
+   */
+  public record FormerMisspelling(long line, int absentField, int addedField) {}
 
   private static final int STRING_OVERHEAD_BYTES = 48;
 
@@ -57,7 +66,8 @@ public record ParsedRows(
             .toList());
   }
 
-  private ParsedRows rejectRows(List<Rejection> added) {
+  /** Returns the same records, of which those in {@code added} are rejected too. */
+  public ParsedRows rejectRows(List<Rejection> added) {
     if (added.isEmpty()) {
       return this;
     }
@@ -73,7 +83,8 @@ public record ParsedRows(
             .sorted(Comparator.comparingLong(Rejection::line))
             .toList(),
         surplusRows.stream().filter(row -> !rejectedLines.contains(row.line)).toList(),
-        headerViolation);
+        headerViolation,
+        formerMisspellings.stream().filter(row -> !rejectedLines.contains(row.line)).toList());
   }
 
   /** Returns the same records with {@code lineCount} added to every line number. */
@@ -83,7 +94,11 @@ public record ParsedRows(
         Arrays.stream(lines).map(line -> line + lineCount).toArray(),
         shiftLines(rejections, lineCount),
         shiftLines(surplusRows, lineCount),
-        headerViolation);
+        headerViolation,
+        formerMisspellings.stream()
+            .map(
+                row -> new FormerMisspelling(row.line + lineCount, row.absentField, row.addedField))
+            .toList());
   }
 
   private static List<Rejection> shiftLines(List<Rejection> entries, long lineCount) {

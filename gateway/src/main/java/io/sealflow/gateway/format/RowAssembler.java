@@ -3,6 +3,7 @@ package io.sealflow.gateway.format;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.gateway.format.ParsedRows.FormerMisspelling;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.model.text.ValueParser;
@@ -38,6 +39,7 @@ final class RowAssembler {
   private final long[] lines = new long[MAX_RECORD_COUNT];
   private List<Rejection> rejections = new ArrayList<>();
   private List<Rejection> surplusRows = new ArrayList<>();
+  private List<FormerMisspelling> formerMisspellings = new ArrayList<>();
   private int textLength;
   private long recordCount;
 
@@ -46,6 +48,7 @@ final class RowAssembler {
   private final long[] values;
   private final String[] strings;
   private final @Nullable String[] fieldFailures;
+  private final List<FormerMisspelling> recordMisspellings = new ArrayList<>();
   private @Nullable String failure;
 
   final boolean allowsEmptySurplusCells;
@@ -118,6 +121,10 @@ final class RowAssembler {
     return states[field] == State.ABSENT;
   }
 
+  void addFormerMisspelling(FormerMisspelling misspelling) {
+    recordMisspellings.add(misspelling);
+  }
+
   /** Rejects the record in progress for a reason that outranks those of its fields. */
   void failRecord(String reason) {
     failure = reason;
@@ -139,6 +146,9 @@ final class RowAssembler {
     if (failure == null) {
       lines[builder.getRowCount()] = line;
       appendRow();
+      if (!recordMisspellings.isEmpty()) {
+        formerMisspellings.addAll(recordMisspellings);
+      }
       if (surplusReason != null) {
         surplusRows.add(new Rejection(line, MALFORMED, surplusReason));
       }
@@ -157,6 +167,7 @@ final class RowAssembler {
   void discardRecord() {
     Arrays.fill(states, State.ABSENT);
     failure = null;
+    recordMisspellings.clear();
     recordCount++;
   }
 
@@ -169,7 +180,9 @@ final class RowAssembler {
               Arrays.copyOf(lines, rowCount),
               rejections,
               surplusRows,
-              headerViolation);
+              headerViolation,
+              formerMisspellings);
+      formerMisspellings = new ArrayList<>();
       surplusRows = new ArrayList<>();
       rejections = new ArrayList<>();
       textLength = 0;

@@ -56,6 +56,15 @@ public final class FieldNames {
     return match;
   }
 
+  /** Returns the earlier fields that the name of {@code field} misspelt before it was added. */
+  public List<Integer> findFormerlyMisspeltFields(int field) {
+    String name = schema.getField(field).name();
+    return findMisspeltFields(name).stream()
+        .filter(other -> other < field)
+        .filter(other -> !normalizeName(schema.getField(other).name()).equals(normalizeName(name)))
+        .toList();
+  }
+
   private List<Integer> findMisspeltFields(String name) {
     return IntStream.range(0, schema.size())
         .filter(
