@@ -18,10 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only standby takes the sides of a join's burst in the opposite order of the writer. */
 class BurstWithoutSpillSpaceTest extends PoisonFixture {
   private static final long ROW_COUNT = 900;
   private static final long PAIR_COUNT = ROW_COUNT * ROW_COUNT;
@@ -37,10 +37,11 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
       sinks: [totals]
       """;
 
+  /** The only standby takes the sides of the burst in the opposite order of the writer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void standbyWaitsForDiskSpaceInsteadOfHoldingTheBurst(boolean hasStandbySpillSpace) {
-    List<Producer> producers = startCluster();
+    List<Producer> producers = startCluster(288 << 20);
     List<SimulatedNode> workers = getWorkers();
     workers
         .subList(0, hasStandbySpillSpace ? 1 : 3)
@@ -67,21 +68,40 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
     assertThat(rowCountsByStream.values()).allMatch(count -> count < PAIR_COUNT / 2);
     assertThat(getAlarms()).anyMatch(alarm -> alarm.contains("waits for disk space: a burst"));
 
-    workers.forEach(worker -> worker.getDisk().setCapacityBytes(4L << 30));
+    enlargeDisksAndAssertTotal(producers);
+  }
+
+  @Test
+  void shardThatStopsAtAFullDiskRestartsWhenSpaceIsFreed() {
+    List<Producer> producers = startCluster(0);
+    getWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(60 << 20));
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof Confirmation));
+
+    producers.forEach(this::sendRows);
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(getAlarms()).filteredOn(alarm -> alarm.contains("enlarge the disk")).hasSize(3);
+    enlargeDisksAndAssertTotal(producers);
+  }
+
+  private void enlargeDisksAndAssertTotal(List<Producer> producers) {
+    getWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(4L << 30));
     producers.forEach(each -> await(each.seal(Long.MAX_VALUE)));
     simulation.runFor(Duration.ofSeconds(30));
     long idSum = ROW_COUNT * (ROW_COUNT + 1) / 2;
     assertThat(readColumn("totals", "total")).containsExactly(idSum * idSum);
-    assertThat(getAlarms()).noneMatch(alarm -> alarm.contains("waits for disk space"));
+    assertThat(getAlarms()).noneMatch(alarm -> alarm.contains("disk space"));
   }
 
-  private List<Producer> startCluster() {
+  private List<Producer> startCluster(long diskReserveBytes) {
     simulation = new Simulation(1);
     cluster =
         new AssembledCluster(
             simulation,
             nodes,
-            new WorkerSettings(16 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 15, 288 << 20),
+            new WorkerSettings(16 << 20, Duration.ofSeconds(2), 1 << 20, 1 << 15, diskReserveBytes),
             JournalSettings.SMALL.withBudgetBytes(1L << 30));
     client = cluster.connect(simulation.addClient());
     admin = client.getAdminClient();

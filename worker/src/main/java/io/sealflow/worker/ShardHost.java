@@ -24,6 +24,7 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
+import io.sealflow.worker.shard.SpillSpaceException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
+
+  /** The cause of the latest stop; valid only in the state {@link Stopped}. */
+  private @Nullable Throwable stopCause;
 
   private long storedCutOffset;
   private boolean isClosed;
@@ -156,6 +160,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (state instanceof Stopped stopped && stopped.isPoisoned() && transfer.isOvertaken()) {
       startDownload("its peers have processed the record that stopped it");
     }
+    if (canRetrySpill()) {
+      LOGGER.info("{} restarts, because its disk has space", context.getDescription());
+      start();
+    }
     if (!(state instanceof Running running)) {
       return;
     }
@@ -190,6 +198,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             && resources.hasSpillSpace().getAsBoolean()
             && !replica.isInputPaused();
     return isReproducing || mayMoveSkip;
+  }
+
+  private boolean canRetrySpill() {
+    return state instanceof Stopped
+        && stopCause instanceof SpillSpaceException failure
+        && failure.canRetry();
   }
 
   @Override
@@ -490,6 +504,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     ShardReplica replica = state.replica();
     String alarm = context.getDescription() + " stopped: " + reason;
     LOGGER.error("{}", alarm, cause);
+    stopCause = cause;
     store.cancelOperations();
     cancelDownload();
     state =

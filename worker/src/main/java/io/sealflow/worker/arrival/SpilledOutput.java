@@ -3,6 +3,7 @@ package io.sealflow.worker.arrival;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.shard.SegmentFiles;
+import io.sealflow.worker.shard.SpillSpaceException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,9 +64,10 @@ public final class SpilledOutput {
     tailBytes += output.getBytes();
     if (tailRowCount >= fileRowCount || tailBytes >= fileBytes) {
       if (directory.getFreeBytes() - tailBytes < MIN_FREE_BYTES) {
-        throw new IllegalStateException(
-            "its output would leave less than %d bytes of free disk space; enlarge the disk and restart the worker"
-                .formatted(MIN_FREE_BYTES));
+        throw new SpillSpaceException(
+            "its output would leave less than %d bytes of free disk space"
+                .formatted(MIN_FREE_BYTES),
+            () -> directory.getFreeBytes() - tailBytes >= 2 * MIN_FREE_BYTES);
       }
       writeTail();
     }

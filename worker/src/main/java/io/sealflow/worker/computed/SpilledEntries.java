@@ -6,6 +6,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.shard.SegmentFiles;
+import io.sealflow.worker.shard.SpillSpaceException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +32,9 @@ public final class SpilledEntries {
   private long nextFileNumber;
   private long entryCount;
 
+  /** The size of all entries since the queue was last empty. */
+  private long addedBytes;
+
   public SpilledEntries(Disk directory, LogId log, MemoryBudget budget) {
     this.directory = directory;
     this.budget = budget;
@@ -44,7 +48,9 @@ public final class SpilledEntries {
   /** Throws, which stops only this shard, if {@code entry} fits neither the disk nor the heap. */
   void addEntry(LogEntry entry) {
     tail.add(entry);
-    tailBytes += EntrySizes.estimateBytes(entry);
+    long entryBytes = EntrySizes.estimateBytes(entry);
+    tailBytes += entryBytes;
+    addedBytes = (entryCount == 0 ? 0 : addedBytes) + entryBytes;
     entryCount++;
     if (tailBytes < FILE_BYTES) {
       return;
@@ -52,9 +58,10 @@ public final class SpilledEntries {
     if (budget.hasSpillSpace(tailBytes)) {
       SegmentFiles.writeFile(directory, prefix + nextFileNumber++, removeTail(), 0);
     } else if (tailBytes > MAX_TAIL_BYTES) {
-      throw new IllegalStateException(
-          "the output of one batch of input exceeds the free disk space by more than %d bytes; enlarge the disk and restart the worker"
-              .formatted(MAX_TAIL_BYTES));
+      throw new SpillSpaceException(
+          "the output of one batch of input exceeds the free disk space by more than %d bytes"
+              .formatted(MAX_TAIL_BYTES),
+          () -> budget.hasSpillSpace(addedBytes + FILE_BYTES));
     }
   }
 
