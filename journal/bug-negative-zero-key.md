@@ -25,6 +25,7 @@ help computed keys.
 **Third fix.** The argument below first claimed that the API has no merge callback, but 0.1.0 already had `MergeableComponent`. Its `merge` now combines the two partitions, if
 `verify` checks it: the writes are `commutative` and an output is `final`. Timers or an expiry exclude it, because `merge` does not cover them. A `merge` that throws stops the
 restore until the jar is corrected (`NegativeZeroKeyTest.mergeableComponentCombinesBothZeros`).
+A model-run review noted that `merge` also runs for a component whose only paths are `OR`, which `verify` does not check. That is no bug: the contract of `merge` holds for every label, and without it the result would be split. The same test shows it.
 
 **No fix exists** for another custom component, or a `latest` join in arrival order, that has state under both zeros (`upgrade-leaves-both-zeros-split`).
 Take a component that stores its last value. The inputs `(0.0, a), (-0.0, b)` and `(-0.0, b), (0.0, a)` leave the same checkpoint, but the merged state must

@@ -13,7 +13,6 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,11 +82,12 @@ class NegativeZeroKeyTest {
     }
   }
 
-  @Test
-  void mergeableComponentCombinesBothZeros() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"label: OW, commutative: true", "label: OR"})
+  void mergeableComponentCombinesBothZeros(String annotations) throws IOException {
     checkResults(
-        "type: custom, class: '%s', inputs: {in: rows}, outputs: {out: {total: int64}}, paths: [{from: in, to: out, label: OW, gate: [zero, hour], final: true, commutative: true}]"
-            .formatted(MergeableCounter.class.getName()),
+        "type: custom, class: '%s', inputs: {in: rows}, outputs: {out: {total: int64}}, paths: [{from: in, to: out, %s, gate: [zero, hour], final: true}]"
+            .formatted(MergeableCounter.class.getName(), annotations),
         "subject.out",
         1);
   }

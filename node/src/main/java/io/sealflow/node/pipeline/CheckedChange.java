@@ -8,6 +8,7 @@ import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.planner.change.ComponentChange;
+import io.sealflow.planner.change.SealWindows;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.metadata.BundleEncoding;
@@ -51,6 +52,7 @@ public record CheckedChange(
   /** Compares {@code bundle} with {@code activeBundle}, which is that of {@code status}. */
   public static CheckedChange check(
       VersionStatus status, Bundle activeBundle, Bundle bundle, Overrides overrides) {
+    Bundle running = ReleasedBundles.addMissingPlan(activeBundle);
     PipelineVersions versions = status.getVersions();
     PipelineVersion active = versions.getActive();
     Map<String, Long> futureEventTimes = new HashMap<>(status.lastEventTimes());
@@ -58,7 +60,7 @@ public record CheckedChange(
     ChangeReport report =
         ChangeAnalyzer.analyze(
             new ChangeAnalyzer.Running(
-                ReleasedBundles.addMissingPlan(activeBundle),
+                running,
                 active.lastEventTimes(),
                 futureEventTimes,
                 versions.topology().sources().stream().map(Source::name).toList(),
@@ -74,6 +76,8 @@ public record CheckedChange(
     List<String> lines = new ArrayList<>();
     try {
       NextVersion next = NextVersion.allocateIds(versions, topology, "");
+      SealWindows.requireEqualWindows(
+          StoredPlans.read(running).graph().getPipeline(), report.graph().getPipeline());
       describeSources(versions, next, topology, lines);
       describeSinks(active, next.version(), lines);
     } catch (IllegalArgumentException refusal) {
@@ -86,10 +90,8 @@ public record CheckedChange(
     if (hasOtherRetention && hasEqualStreams) {
       lines.add("The new retention applies at once, also if the switch is cancelled.");
     }
-    Map<String, Long> startTimes = new HashMap<>(status.lastEventTimes());
-    startTimes.putAll(status.presentTimes());
     String description =
-        report.render(startTimes)
+        report.render(findStartTimes(status))
             + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
     return new CheckedChange(
         new ReplacementClient.Change(
@@ -100,14 +102,19 @@ public record CheckedChange(
             List.copyOf(status.presentTimes().keySet()),
             status.sourcesSealedAhead(),
             hasOtherRetention && hasEqualStreams,
-            JarCompatibility.findIncompatibilities(
-                ReleasedBundles.addMissingPlan(activeBundle), report, status.hasCorrectedShards())),
+            JarCompatibility.findIncompatibilities(running, report, status.hasCorrectedShards())),
         refusals,
         description,
         !status.hasCorrectedShards()
             && !hasOtherRetention
-            && computeFingerprint(ReleasedBundles.addMissingPlan(activeBundle), active)
+            && computeFingerprint(running, active)
                 .equals(computeFingerprint(report.bundle(), active)));
+  }
+
+  private static Map<String, Long> findStartTimes(VersionStatus status) {
+    Map<String, Long> startTimes = new HashMap<>(status.lastEventTimes());
+    startTimes.putAll(status.presentTimes());
+    return startTimes;
   }
 
   private static boolean keepsAllComponents(ChangeReport report) {

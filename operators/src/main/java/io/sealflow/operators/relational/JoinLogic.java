@@ -8,6 +8,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.InputTimes;
@@ -28,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The built-in {@code join}. An inner join stores both sides; the other kinds store only the right
@@ -44,6 +46,9 @@ public final class JoinLogic implements OperatorLogic {
   private final JoinSide[] sides = new JoinSide[2];
   private final PartitionTable table;
   private final JoinOutput[] outputs = new JoinOutput[2];
+
+  /** Null unless this is a {@code latest} join with sorted input. */
+  private final @Nullable SortedLatestRows latestRows;
 
   /** For each side, whether its stream has ended, so that the other side need not be stored. */
   private final boolean[] hasEnded = new boolean[2];
@@ -75,6 +80,12 @@ public final class JoinLogic implements OperatorLogic {
       layout.setMerger(
           (target, source, key) -> sides[RIGHT].mergeLatestRow(target, source, key, orderBy));
     }
+    latestRows =
+        kind == JoinKind.LATEST
+                && !orderBy.isEmpty()
+                && context.getOptions().rules().isAtLeast(RuleVersion.V3)
+            ? new SortedLatestRows(context, sides[RIGHT], new Schema(getOutputFields(RIGHT)))
+            : null;
     table = context.createTable(layout, null);
   }
 
@@ -126,9 +137,12 @@ public final class JoinLogic implements OperatorLogic {
     if (keyed.getRowCount() == 0) {
       return;
     }
-    Slots slots = table.findOrInsert(context.getGate().getKeys(input, keyed).toBatch());
+    Rows keys = context.getGate().getKeys(input, keyed);
+    Slots slots = table.findOrInsert(keys.toBatch());
     Batch stored = keyed.project(outputColumns[input]).toBatch();
-    if (kind == JoinKind.LATEST) {
+    if (latestRows != null) {
+      latestRows.replaceRows(slots, keys, stored);
+    } else if (kind == JoinKind.LATEST) {
       sides[input].replaceRows(slots, stored);
     } else if (kind != JoinKind.ANTI) {
       sides[input].appendRows(slots, stored);
@@ -164,6 +178,12 @@ public final class JoinLogic implements OperatorLogic {
     JoinOutput output = outputs[input];
     for (int row = 0; row < rows.getRowCount(); row++) {
       RowList list = side.findList(slots, row);
+      if (latestRows != null && list != null && side.hasInlineRow(slots, row)) {
+        Rows keys = context.getGate().getKeys(input, rows);
+        output.addMatch(
+            rows, slots, row, row, latestRows.findMatchPosition(slots, keys, rows.toBatch(), row));
+        continue;
+      }
       if (side.hasInlineRow(slots, row)) {
         output.addMatch(rows, slots, row, row, JoinSide.INLINE);
       } else if (list == null && kind != JoinKind.INNER) {

@@ -59,14 +59,18 @@ final class JoinSide {
       long[] words = slots.getWords(row);
       int offset = slots.getOffset(row);
       if (hasInlineRow.isSet(words, offset) || findList(slots, row) != null) {
-        mayHaveList.setIfClear(words, offset);
-        RowList.appendToSlot(slots, listObject, rows, row);
+        appendToList(slots, rows, row);
       } else {
         hasInlineRow.setIfClear(words, offset);
         inlinedRows[inlinedCount++] = row;
       }
     }
     inlineRow.writeRows(slots, rows.project(inlineColumns), inlinedRows, inlinedCount);
+  }
+
+  void appendToList(Slots slots, Batch rows, int row) {
+    mayHaveList.setIfClear(slots.getWords(row), slots.getOffset(row));
+    RowList.appendToSlot(slots, listObject, rows, row);
   }
 
   /** Appends the rows of the one partition of {@code source} to that of {@code target}. */

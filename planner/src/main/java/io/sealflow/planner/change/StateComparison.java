@@ -227,7 +227,8 @@ final class StateComparison {
             previous ->
                 nextTerms.stream()
                     .anyMatch(next -> closesNoEarlier(removeAddedKey(next, previous), previous)))) {
-      conflicts.add("its wait becomes shorter, and it has rows or output that wait for a seal");
+      conflicts.add(
+          "its wait becomes shorter or refers to a shifted time, and it has rows or output that wait for a seal");
     }
   }
 
@@ -291,6 +292,7 @@ final class StateComparison {
             || next.component() instanceof Component.Top;
     List<String> keyFields = new ArrayList<>(next.gate());
     keyFields.addAll(SealTerm.getFields(nextInput.waitTerms()));
+    keyFields.addAll(SealTerm.getFields(nextInput.progressTerms()));
     List<String> removedFields =
         RemovedFields.findFields(before.plan().graph().getRecordVersions(), previous, input)
             .getCurrent();
