@@ -272,6 +272,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A moved map or an overflowing filter ran before its guard](bug-unguarded-values.md)
 - [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
 - [Values of earlier versions reached a threshold placed `none`](bug-earlier-value-ranges.md)
+- [A `latest` join lost its newest record when it left arrival order](bug-latest-join-after-arrival-order.md)
+- [A new time offset made an inner interval join match expired rows](bug-shifted-join-time.md)
+- [Another time zone in a seal was not refused](bug-changed-seal-zone.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
 - [A repeated `produce --max-lateness` advanced no seal](bug-repeated-file-seal.md)

@@ -17,7 +17,8 @@ so a plain sum still loses its order without a refusal. State that b34eadf1 may 
 
 There is one exemption. A threshold that starts with its first complete window ignores the earlier definitions of the built-ins directly before it, unless a component stores their results or can move a record to a later window.
 
-An acceptance used to last while the components upstream were equal, even for another `when`. It now lasts while the operands of `when` and the restrictions upstream are equal (`ThresholdInputs`).
+An acceptance used to last while the components upstream were equal, even for another `when`. It now lasts while `when`, apart from the constant bounds of aggregates, and the restrictions upstream are equal (`ThresholdInputs`).
+A first form compared only the operands with aggregates. An independent, model-run test then made replicas diverge with an added division by a stored 0 (`new-operand-inherits-range-exemption`).
 
 **Rejected.** Trusting no range behind any changed component would refuse every edit of a constant before a sum of a declared non-negative field.
 

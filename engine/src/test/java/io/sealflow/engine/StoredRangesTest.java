@@ -153,6 +153,16 @@ class StoredRangesTest {
   }
 
   @Test
+  void exemptionDoesNotCoverAnotherOperandThatCanFail() {
+    Bundle released = Bundles.planBundle(createBundle(50, 10, UNORDERED), RuleVersion.V2);
+
+    assertRefused(
+        analyzeReplacedVersion(
+            released,
+            createBundle(50, 10, UNORDERED.replace(">= 100", ">= 100 OR 900 / fee > 9"))));
+  }
+
+  @Test
   void acceptanceDoesNotCoverAnotherAggregate() {
     Bundle running =
         applyChange(createBundle(10, 10, UNORDERED), createBundle(60, 50, UNORDERED), "alerts");

@@ -1,7 +1,10 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expression.Comparison;
+import io.sealflow.model.expression.Expression.ComparisonOperator;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.planner.change.Definitions.Constants;
 import java.util.List;
@@ -14,27 +17,51 @@ final class ThresholdInputs {
   private ThresholdInputs() {}
 
   /**
-   * Returns whether {@code name}, a threshold in both versions, compares only values that it
-   * already does in {@code before}, for the same rows. Its bounds may differ.
+   * Returns whether {@code name}, a threshold in both versions, evaluates the same {@code when} for
+   * the same rows and values. Only the constant bounds of its aggregates may differ.
    */
   static boolean hasEqualOperands(PlannedVersion before, PlannedVersion after, String name) {
     return before.hasEqualTextAndJars(after)
-        || (describeOperands(before, name).containsAll(describeOperands(after, name))
+        || (describeWhen(before, name).equals(describeWhen(after, name))
             && describeRestrictions(before, name).equals(describeRestrictions(after, name)));
   }
 
-  private static Set<Object> describeOperands(PlannedVersion version, String name) {
+  private static Object describeWhen(PlannedVersion version, String name) {
     var threshold = (Component.Threshold) version.getComponent(name);
-    return findOperands(threshold.when())
-        .filter(operand -> !Expressions.getAggregates(operand).isEmpty())
-        .map(operand -> describeExpression(version, threshold, operand))
-        .collect(Collectors.toSet());
+    // The proof for a count may use that its bounds exclude 0.
+    boolean hasOnlyCounts =
+        Expressions.getAggregates(threshold.when()).stream()
+            .map(Expression.Aggregate::function)
+            .allMatch(Set.of(AggregateFunction.COUNT, AggregateFunction.COUNT_DISTINCT)::contains);
+    return describeExpression(
+        version, threshold, hasOnlyCounts ? threshold.when() : removeBounds(threshold.when()));
   }
 
-  private static Stream<Expression> findOperands(Expression expression) {
+  /** Reduces each inequality between aggregates and a constant to its operand and direction. */
+  private static Expression removeBounds(Expression expression) {
+    if (expression instanceof Comparison(var operator, var left, var right)) {
+      if (isConstant(left) && !isConstant(right)) {
+        return removeBounds(
+            new Comparison(operator.swapOperands(), /* left= */ right, /* right= */ left));
+      }
+      if (!isConstant(right) || Expressions.getAggregates(left).isEmpty()) {
+        return expression;
+      }
+      Expression bound = new Expression.Literal(right.type(), null);
+      return switch (operator) {
+        case GREATER, GREATER_OR_EQUAL -> new Comparison(ComparisonOperator.GREATER, left, bound);
+        case LESS, LESS_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, left, bound);
+        case EQUAL, NOT_EQUAL -> expression;
+      };
+    }
     return expression instanceof Expression.Condition
-        ? expression.getOperands().stream().flatMap(ThresholdInputs::findOperands)
-        : Stream.of(expression);
+        ? Expressions.mapOperands(expression, ThresholdInputs::removeBounds)
+        : expression;
+  }
+
+  private static boolean isConstant(Expression expression) {
+    return Expressions.getFieldNames(expression).isEmpty()
+        && Expressions.getAggregates(expression).isEmpty();
   }
 
   /** Describes the rows of the input, and the conditions and declared bounds upstream. */
