@@ -99,9 +99,12 @@ The [known issues](../README.md#known-issues) are those that are open.
 
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
 - [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
+- [`explain` reported a time as closed while its sliding windows were open](bug-explain-sliding-window.md)
+- [A `float64` sum overflowed to infinity without an error](bug-float-sum-overflow.md)
 - [Restarted Kafka connectors read stale positions](bug-kafka-stale-positions.md)
 - [Two Kafka connectors shared a transactional id](bug-kafka-transactional-id.md)
 - [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)
+- [A sealed range of leading key values omitted its last value](bug-prefix-range-omits-last-key.md)
 - [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [A key with the event time exhausted all workers' heaps](bug-timestamp-key.md)
 - [After sparse events, each step scanned all open state](bug-sparse-times.md)

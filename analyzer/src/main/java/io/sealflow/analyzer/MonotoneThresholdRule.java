@@ -53,7 +53,8 @@ final class MonotoneThresholdRule {
     if (!isReachedInEveryOrder(threshold.when())) {
       return Optional.of(describeViolation());
     }
-    return canFailInSomeOrders(threshold.when(), true)
+    return Expressions.hasCheckedFloatSum(threshold.when(), threshold.rules())
+            || canFailInSomeOrders(threshold.when(), true)
         ? Optional.of(
             "`when` can fail, as by an overflow of fields without `min` and `max`, and which records fail depends on their order")
         : Optional.empty();

@@ -9,6 +9,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.SealExplanation;
@@ -72,13 +73,16 @@ final class ExplainCommand implements Callable<Integer> {
         output.printf("%s waits for no seal.%n", name);
       } else {
         Map<String, Object> values = parsePartition(analysis, terms);
+        ComponentAnalysis component = analysis.components().get(name);
+        SlidingWindow sliding = component == null ? null : component.component().sliding();
         terms.forEach(
             term ->
                 explainTerm(
                     output,
                     admin,
                     term,
-                    new PartitionCondition(term, findInputTerms(analysis), values)));
+                    new PartitionCondition(term, findInputTerms(analysis), values),
+                    sliding));
       }
       for (ClusterStatus.Alarm alarm : status.alarms()) {
         if (deployment.topology().stages().get(alarm.stage()).components().contains(name)) {
@@ -131,9 +135,14 @@ final class ExplainCommand implements Callable<Integer> {
   }
 
   private static void explainTerm(
-      PrintWriter output, AdminClient admin, SealTerm term, PartitionCondition condition) {
+      PrintWriter output,
+      AdminClient admin,
+      SealTerm term,
+      PartitionCondition condition,
+      @Nullable SlidingWindow sliding) {
     SealKey key = condition.getKey();
-    long required = condition.getRequiredTime();
+    long required =
+        sliding == null ? condition.getRequiredTime() : condition.getRequiredTime(sliding);
     if (condition.lacksTime()) {
       required =
           term.getNextRequiredTime(

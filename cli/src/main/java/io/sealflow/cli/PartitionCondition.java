@@ -3,6 +3,7 @@ package io.sealflow.cli;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
+import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -97,6 +98,25 @@ final class PartitionCondition {
     for (TimeField field : namedTimes) {
       if (values.get(field.name()) instanceof Long value) {
         time = Math.min(time, field.findClosingTime(value));
+      }
+    }
+    return time;
+  }
+
+  /**
+   * Returns the least sealed time that closes every window of {@code sliding} with a record of the
+   * partition.
+   */
+  long getRequiredTime(SlidingWindow sliding) {
+    long time = SealMap.CLOSED;
+    for (TimeField field : namedTimes) {
+      if (values.get(field.name()) instanceof Long value) {
+        TimeField recordTime = sliding.extendToLastWindow(term).getTimeField(sliding.timeField());
+        long lastValue =
+            field.name().equals(recordTime.name())
+                ? value
+                : recordTime.window().apply(field.window().findFirstTimeAbove(value) - 1);
+        time = Math.min(time, recordTime.findClosingTime(lastValue));
       }
     }
     return time;

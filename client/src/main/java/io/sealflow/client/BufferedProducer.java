@@ -148,7 +148,12 @@ final class BufferedProducer implements Producer {
           "the seal of source '" + source.name() + "' has no key field");
     }
     checkKeyTypes(seal, keyRanges);
-    return buffer.addSeal(roundDown(SealMap.ofRanges(keyRanges, beforeMillis), seal));
+    int fieldCount = seal.keyFields().size();
+    List<KeyRange> extendedRanges =
+        keyRanges.stream()
+            .map(range -> new KeyRange(range.first(), range.last().extendToUpperBound(fieldCount)))
+            .toList();
+    return buffer.addSeal(roundDown(SealMap.ofRanges(extendedRanges, beforeMillis), seal));
   }
 
   @Override

@@ -106,7 +106,10 @@ public interface Producer extends AutoCloseable {
   /** Promises that no later event has a time below {@code beforeMillis}, rounded down. */
   CompletableFuture<Void> seal(long beforeMillis);
 
-  /** Like {@link #seal(long)} for some keys. {@link SealMap#CLOSED} seals them for all times. */
+  /**
+   * Like {@link #seal(long)} for some keys. {@link SealMap#CLOSED} seals them for all times. A
+   * bound with only the leading values includes every key that starts with them.
+   */
   CompletableFuture<Void> seal(Collection<KeyRange> keyRanges, long beforeMillis);
 
   /** Ends the stream: promises that this producer sends no more events. */

@@ -110,7 +110,8 @@ public sealed interface Component {
       List<NamedExpression> compute,
       @Nullable Expression having,
       boolean running,
-      @Nullable SlidingWindow sliding)
+      @Nullable SlidingWindow sliding,
+      RuleVersion rules)
       implements Component {}
 
   /**

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment that was planned by the rules of release c5113af, after a restart of all nodes. */
 class RuleUpgradeTest {
@@ -121,9 +123,65 @@ class RuleUpgradeTest {
     assertThat(readTotals()).containsExactly(1L, 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"by: [day]", "by: [amount], sliding: {time: time, size: 2h, every: 1h}"})
+  void floatSumOverflowFailsOnlyAfterTheSwitch(String grouping) {
+    String component =
+        "{type: aggregate, input: payments, %s, compute: {total: sum(ratio)}}".formatted(grouping);
+    Producer payments =
+        deployPipeline(
+            PIPELINE
+                .formatted(component)
+                .replace(
+                    "type: union, inputs: [payments, fees]",
+                    "type: filter, input: fees, where: amount > 0")
+                .replace(
+                    "time: timestamp, amount: int64",
+                    "time: timestamp, amount: int64, ratio: float64"),
+            RuleVersion.V2);
+    for (long time : List.of(0L, 0L, 2 * DAY)) {
+      waitFor(payments.send(List.of(time, 1L, 1e308)));
+    }
+    waitFor(payments.send(List.of(3 * DAY, 1L, 0.5)));
+    waitFor(payments.seal(2 * DAY + DAY / 24));
+    List<Object> committed = readTotals();
+    assertThat(committed).contains(Double.POSITIVE_INFINITY);
+
+    restartNodes();
+    waitFor(payments.send(List.of(2 * DAY + DAY / 24, 1L, 1e308)));
+    waitFor(payments.sealAll());
+
+    List<Object> totals = readTotals();
+    assertThat(totals).startsWith(committed.toArray());
+    assertThat(totals.subList(committed.size(), totals.size()))
+        .contains(0.5)
+        .doesNotContain(Double.POSITIVE_INFINITY);
+    assertThat(readColumn("errors", "code")).containsExactly("OVERFLOW");
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void thresholdWithAFilteredFloatSumSwitchesWithItsState() {
+    String sum = "sum(CAST(amount AS float64)) FILTER (WHERE amount > 0)";
+    Producer payments =
+        deployPipeline(
+            PIPELINE.formatted(
+                "{type: threshold, input: payments, by: [day], force_order: true, when: %s > 5, select: {total: %s}}"
+                    .formatted(sum, sum)),
+            RuleVersion.V2);
+    waitFor(payments.send(List.of(0L, 4L)));
+
+    restartNodes();
+    waitFor(payments.send(List.of(0L, 3L)));
+
+    assertThat(readTotals()).containsExactly(7.0);
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(2);
+  }
+
   @Test
   void deploymentWithRightResultsStays() {
-    deployPipeline(TOTALS.replace("entries", "payments"));
+    deployPipeline(
+        "{type: aggregate, input: payments, by: [day], emit: running, compute: {total: sum(amount)}}");
 
     restartNodes();
 
@@ -175,15 +233,19 @@ class RuleUpgradeTest {
   }
 
   private List<Object> readTotals() {
-    SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of("result")));
+    return readColumn("result", "total");
+  }
+
+  private List<Object> readColumn(String sink, String field) {
+    SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of(sink)));
     simulation.runFor(Duration.ofSeconds(10));
-    List<Object> totals = new ArrayList<>();
+    List<Object> values = new ArrayList<>();
     for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
       for (int row = 0; row < batch.getRowCount(); row++) {
-        totals.add(batch.getColumn("total").getObject(row));
+        values.add(batch.getColumn(field).getObject(row));
       }
     }
-    return totals;
+    return values;
   }
 
   private <T> T waitFor(CompletableFuture<T> future) {

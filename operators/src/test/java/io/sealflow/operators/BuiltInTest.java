@@ -50,6 +50,39 @@ class BuiltInTest {
         .containsExactly(createRow("subject", "OVERFLOW", "{\"key\":3}"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          type: aggregate, compute: {total: sum(ratio)}                     | 0 | 1
+          type: aggregate, compute: {mean: avg(ratio)}                      | 0 | 1
+          type: aggregate, emit: running, compute: {total: sum(ratio)}      | 1 | 2
+          type: threshold, when: sum(ratio) > 1.5e308                       | 0 | 2
+          type: threshold, when: count(*) > 1, select: {mean: avg(ratio)}   | 0 | 2
+          """)
+  void floatSumFailsAfterAnOverflow(String definition, int outputCount, int errorCount) {
+    ComponentHarness harness = createHarness("{input: events, by: [key], " + definition + "}");
+    for (double ratio : List.of(1e308, 1e308, -1e308)) {
+      harness.sendRecord("input", Map.of("key", 1, "ratio", ratio));
+    }
+    assertThat(harness.closePartitions().getOutput("output")).hasSize(outputCount);
+    assertThat(getValues(harness.getErrors()))
+        .hasSize(errorCount)
+        .allMatch(error -> error.contains("OVERFLOW"));
+  }
+
+  @Test
+  void infiniteArgumentIsNoOverflow() {
+    ComponentHarness harness =
+        createHarness("{type: aggregate, input: events, by: [key], compute: {total: sum(ratio)}}");
+    for (double ratio : List.of(1e308, Double.POSITIVE_INFINITY, 1e308)) {
+      harness.sendRecord("input", Map.of("key", 1, "ratio", ratio));
+    }
+    assertThat(getValues(harness.closePartitions().getOutput("output")))
+        .containsExactly(createRow(1, Double.POSITIVE_INFINITY));
+  }
+
   @Test
   void thresholdComparesIn128Bits() {
     ComponentHarness harness =

@@ -137,7 +137,8 @@ public final class StreamGraph {
         aggregate.compute(),
         having == null ? isComplete : new Expression.And(List.of(isComplete, having)),
         aggregate.running(),
-        aggregate.sliding());
+        aggregate.sliding(),
+        aggregate.rules());
   }
 
   public @Nullable WindowStart findWindowStart(String component) {

@@ -56,21 +56,11 @@ final class Waits {
   long getWaitMillis(ComponentAnalysis component, ComponentPath path, SealTerm term) {
     String stream = component.component().signature().getInput(path.from()).stream();
     SlidingWindow sliding = component.component().sliding();
-    SealTerm awaited = sliding == null ? term : extendToLastWindow(term, sliding);
+    SealTerm awaited = sliding == null ? term : sliding.extendToLastWindow(term);
     return windowTerms.computeIfAbsent(stream, this::getTermsWithDistinctWindows).stream()
         .mapToLong(own -> delays.getDelayMillis(SealTerms.copyWindows(awaited, own)))
         .max()
         .orElseGet(() -> delays.getDelayMillis(awaited));
-  }
-
-  /** Returns the term that closes the last window of a record, whose pane {@code term} closes. */
-  private static SealTerm extendToLastWindow(SealTerm term, SlidingWindow sliding) {
-    SealTerm.TimeField field = term.getTimeField(sliding.timeField());
-    TimeMapping closing = field.closing().appendShift(sliding.everyMillis() - sliding.sizeMillis());
-    return new SealTerm(
-        term.source(),
-        term.keyCopies(),
-        List.of(new SealTerm.TimeField(field.name(), field.window(), closing)));
   }
 
   private Collection<SealTerm> getTermsWithDistinctWindows(String stream) {

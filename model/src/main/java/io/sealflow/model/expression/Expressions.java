@@ -1,6 +1,7 @@
 package io.sealflow.model.expression;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Case;
 import io.sealflow.model.expression.Expression.Coalesce;
@@ -196,5 +197,22 @@ public final class Expressions {
     for (Expression operand : expression.getOperands()) {
       visitNodes(operand, visitor);
     }
+  }
+
+  /** Returns whether {@code aggregate} is a sum or an average of float64 values. */
+  public static boolean isFloatSum(Expression.Aggregate aggregate) {
+    Expression argument = aggregate.argument();
+    return (aggregate.function() == AggregateFunction.SUM
+            || aggregate.function() == AggregateFunction.AVG)
+        && argument != null
+        && argument.type() == FieldType.FLOAT64;
+  }
+
+  /**
+   * Returns whether {@code expression} has a float64 sum whose overflow fails under {@code rules}.
+   */
+  public static boolean hasCheckedFloatSum(Expression expression, RuleVersion rules) {
+    return rules.isAtLeast(RuleVersion.V3)
+        && getAggregates(expression).stream().anyMatch(Expressions::isFloatSum);
   }
 }

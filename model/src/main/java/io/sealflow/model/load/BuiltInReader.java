@@ -10,7 +10,6 @@ import io.sealflow.model.PathLabel;
 import io.sealflow.model.Position;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
-import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
@@ -250,7 +249,7 @@ final class BuiltInReader {
         !running
             && compute.stream()
                 .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
-                .noneMatch(BuiltInReader::isFloatSum);
+                .noneMatch(Expressions::isFloatSum);
     SlidingWindow sliding =
         new TimeRangeReader(section, values.errors()).readSliding(input, running);
     // The placeholders only give the bounds of a window their type.
@@ -275,15 +274,8 @@ final class BuiltInReader {
                 Scope.createScalar(
                     signature.outputs().getFirst().schema(),
                     "the output of '" + definition.name() + "'"));
-    return new Component.Aggregate(signature, by, compute, having, running, sliding);
-  }
-
-  private static boolean isFloatSum(Expression.Aggregate aggregate) {
-    Expression argument = aggregate.argument();
-    return (aggregate.function() == AggregateFunction.SUM
-            || aggregate.function() == AggregateFunction.AVG)
-        && argument != null
-        && argument.type() == FieldType.FLOAT64;
+    return new Component.Aggregate(
+        signature, by, compute, having, running, sliding, values.parser().getRules());
   }
 
   private Component readThreshold() {

@@ -53,7 +53,7 @@ public final class AggregateFactories {
       return new SlidingFactory(component, sliding, list, getReadColumns(gate, compute));
     }
     boolean canFail =
-        canEmissionFail(compute)
+        canEmissionFail(compute, component.rules())
             || definitions.values().stream()
                 .flatMap(each -> Stream.ofNullable(each.having()))
                 .anyMatch(ExpressionProperties::canFail);
@@ -78,7 +78,8 @@ public final class AggregateFactories {
             definitions.values().stream().flatMap(each -> each.select().stream()).toList());
     List<Expression> all = Stream.concat(Stream.of(when), select.stream()).toList();
     AggregateList list = AggregateList.of(all);
-    boolean canFail = canEmissionFail(select) || ExpressionProperties.canFail(when);
+    boolean canFail =
+        canEmissionFail(select, component.rules()) || canEvaluationFail(when, component.rules());
     boolean isCombinable =
         !canFail
             && definitions.endVersions().isEmpty()
@@ -147,12 +148,17 @@ public final class AggregateFactories {
     return fields.stream().map(NamedExpression::expression).toList();
   }
 
-  static boolean canEmissionFail(List<Expression> expressions) {
+  /** Returns whether {@code expression} can fail where its value may have 128 bits. */
+  static boolean canEvaluationFail(Expression expression, RuleVersion rules) {
+    return ExpressionProperties.canFail(expression)
+        || Expressions.hasCheckedFloatSum(expression, rules);
+  }
+
+  static boolean canEmissionFail(List<Expression> expressions, RuleVersion rules) {
     return expressions.stream()
         .anyMatch(
             each ->
-                ExpressionProperties.canFail(each)
-                    || ExpressionProperties.containsIntegerSum(each));
+                canEvaluationFail(each, rules) || ExpressionProperties.containsIntegerSum(each));
   }
 
   static BitSet getReadColumns(Gate gate, List<Expression> expressions) {

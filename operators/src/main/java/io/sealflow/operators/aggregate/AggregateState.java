@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
@@ -91,14 +92,16 @@ final class AggregateState {
                 .getFirst(),
         list,
         layout,
-        namePrefix);
+        namePrefix,
+        context == null ? RuleVersion.CURRENT : context.getOptions().rules());
   }
 
   private AggregateState(
       Function<Aggregate, DistinctFilter> getDistinctFilter,
       AggregateList list,
       StateLayout layout,
-      String namePrefix) {
+      String namePrefix,
+      RuleVersion rules) {
     aggregates = list.accumulated();
     declaredValues = list.compileDeclared();
     ExpressionCompiler compiler = ExpressionCompiler.SCALAR;
@@ -113,7 +116,8 @@ final class AggregateState {
           createAccumulator(
               aggregate,
               layout,
-              namePrefix + text + " (" + aggregate.type().name().toLowerCase(Locale.ROOT) + ")"));
+              namePrefix + text + " (" + aggregate.type().name().toLowerCase(Locale.ROOT) + ")",
+              rules));
     }
     loops = new AccumulatorLoops(accumulators, layout.getPresenceFlag());
   }
@@ -130,7 +134,10 @@ final class AggregateState {
                     _ -> DistinctFilter.createFilters(context, aggregate, namePrefixes).iterator())
                 .next();
     return namePrefixes.stream()
-        .map(prefix -> new AggregateState(getNextFilter, list, layout, prefix))
+        .map(
+            prefix ->
+                new AggregateState(
+                    getNextFilter, list, layout, prefix, context.getOptions().rules()))
         .toList();
   }
 
@@ -333,13 +340,15 @@ final class AggregateState {
   }
 
   private static Accumulator createAccumulator(
-      Aggregate aggregate, StateLayout layout, String name) {
+      Aggregate aggregate, StateLayout layout, String name, RuleVersion rules) {
     return switch (aggregate.function()) {
       case COUNT, COUNT_DISTINCT -> new CountAccumulator(layout.addWord(name));
       case SUM ->
           aggregate.type() == FieldType.FLOAT64
               ? new FloatSumAccumulator(
-                  layout.addFlag(name + Accumulator.HAS_VALUE_SUFFIX), layout.addWord(name))
+                  layout.addFlag(name + Accumulator.HAS_VALUE_SUFFIX),
+                  layout.addWord(name),
+                  rules.isAtLeast(RuleVersion.V3) ? layout.addFlag(name + " has overflowed") : null)
               : new IntegerSumAccumulator(
                   layout,
                   name,

@@ -47,7 +47,7 @@ public final class RelevantRows {
   public static @Nullable Expression findCondition(Component.Threshold threshold) {
     Expression when = threshold.when();
     if (!ExpressionProperties.getUngroupedColumns(when).isEmpty()
-        || ExpressionProperties.canFail(when)
+        || AggregateFactories.canEvaluationFail(when, threshold.rules())
         || mayCrossAtAnyRow(threshold)) {
       return null;
     }
@@ -78,7 +78,7 @@ public final class RelevantRows {
   private static boolean mayCrossAtAnyRow(Component.Threshold threshold) {
     List<Expression> select = threshold.select().stream().map(NamedExpression::expression).toList();
     return threshold.rules().isAtLeast(RuleVersion.V3)
-        && AggregateFactories.canEmissionFail(select)
+        && AggregateFactories.canEmissionFail(select, threshold.rules())
         && !select.stream()
             .allMatch(each -> ThresholdBounds.isConstantInGroup(each, threshold.by()));
   }

@@ -12,6 +12,7 @@ import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Bundle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +29,9 @@ public final class RuleCorrections {
     return changesTiming(earlier, current)
         || changesValues(earlier.graph().getPipeline(), current.graph().getPipeline())
         || (!earlier.graph().getPipeline().rules().isAtLeast(RuleVersion.V3)
-            && (hasCorrectedFailures(current) || roundsSealsToWindows(current)));
+            && (hasCorrectedFailures(current)
+                || hasFloatSumResult(current)
+                || roundsSealsToWindows(current)));
   }
 
   /** V3 corrects what a failed callback, or a failed expression of a threshold, leaves behind. */
@@ -37,6 +40,16 @@ public final class RuleCorrections {
         .map(Task::component)
         .filter(each -> each instanceof Component.Custom || each instanceof Component.Threshold)
         .anyMatch(plan.catalog()::canFail);
+  }
+
+  /** Before V3, an aggregate emits an infinity for a float64 sum that has overflowed. */
+  private static boolean hasFloatSumResult(Plan plan) {
+    return getTasks(plan)
+        .flatMap(task -> StateComparison.getResults(task.component()).stream())
+        .anyMatch(
+            result ->
+                Expressions.hasCheckedFloatSum(
+                    result.expression(), plan.graph().getPipeline().rules()));
   }
 
   private static boolean roundsSealsToWindows(Plan plan) {
@@ -56,9 +69,20 @@ public final class RuleCorrections {
             pipeline.components().stream()
                 .map(
                     component ->
-                        component instanceof Component.Threshold threshold
-                            ? List.of(threshold.when(), threshold.select())
-                            : component))
+                        switch (component) {
+                          case Component.Threshold threshold ->
+                              List.of(threshold.when(), threshold.select());
+                          case Component.Aggregate(
+                                  var signature,
+                                  var by,
+                                  var compute,
+                                  var having,
+                                  var running,
+                                  var sliding,
+                                  _) ->
+                              Arrays.asList(signature, by, compute, having, running, sliding);
+                          default -> component;
+                        }))
         .toList();
   }
 

@@ -82,6 +82,43 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
             || keyColumns.get(0).type() == FieldType.TIMESTAMP);
   }
 
+  /**
+   * Returns the inclusive upper bound of the keys of {@code fieldCount} values that start with the
+   * values of this key. That is this key if it is complete, or if its types are unknown.
+   */
+  public SealKey extendToUpperBound(int fieldCount) {
+    if (types.isEmpty() || types.size() >= fieldCount) {
+      return this;
+    }
+    byte[] bytes =
+        ByteBuffer.allocate(Long.BYTES + tail.length)
+            .putLong(head ^ Long.MIN_VALUE)
+            .put(tail)
+            .array();
+    int prefixLength = getUnpaddedLength(bytes);
+    if (prefixLength == Long.BYTES) {
+      // The successor is the next head, which is above all such keys and lets adjacent ranges
+      // merge.
+      return this;
+    }
+    // No encoded value is above eight bytes of 0xff.
+    byte[] bound = Arrays.copyOf(bytes, prefixLength + (fieldCount - types.size()) * Long.BYTES);
+    Arrays.fill(bound, prefixLength, bound.length, (byte) 0xff);
+    return ofBytes(bound, List.of());
+  }
+
+  /** Returns the length of the values of {@code types} at the start of {@code bytes}. */
+  private int getUnpaddedLength(byte[] bytes) {
+    int length = 0;
+    for (FieldType type : types) {
+      while (type == FieldType.STRING && bytes[length] != 0) {
+        length++;
+      }
+      length += (type == FieldType.STRING || type == FieldType.BOOL) ? 1 : Long.BYTES;
+    }
+    return length;
+  }
+
   /** Returns the least bound above this key, or null if this is the greatest possible key. */
   @Nullable SealKey getSuccessor() {
     if (tail.length > 0) {

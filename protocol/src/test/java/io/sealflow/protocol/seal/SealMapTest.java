@@ -36,6 +36,33 @@ class SealMapTest {
   }
 
   @Test
+  void upperBoundOfAPrefixIncludesExactlyItsKeys() {
+    List<List<?>> domains =
+        List.of(
+            List.of("", "c", "c\0", "campaig", "campaign", "\udbff\udfff"),
+            List.of(false, true),
+            List.of(Long.MIN_VALUE, 0L, Long.MAX_VALUE),
+            List.of(-1.0, Double.NaN));
+    Random random = new Random(1);
+    for (int trial = 0; trial < 20_000; trial++) {
+      List<Object> last = new ArrayList<>();
+      List<Object> key = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        List<?> domain = domains.get(random.nextInt(domains.size()));
+        last.add(domain.get(random.nextInt(domain.size())));
+        key.add(domain.get(random.nextInt(domain.size())));
+      }
+      int valueCount = 1 + random.nextInt(3);
+      SealKey prefix = SealKey.ofValues(last.subList(0, valueCount));
+      KeyRange range = new KeyRange(SealKey.of(Long.MIN_VALUE), prefix.extendToUpperBound(3));
+
+      assertThat(SealMap.ofRanges(List.of(range), 1000).getTime(SealKey.ofValues(key)) == 1000)
+          .as("key %s, bound %s", key, last.subList(0, valueCount))
+          .isEqualTo(SealKey.ofValues(key.subList(0, valueCount)).compareTo(prefix) <= 0);
+    }
+  }
+
+  @Test
   void encodesScatteredKeysInUnderTwoBytesEach() {
     List<KeyRange> merchants = new ArrayList<>();
     LongStream.rangeClosed(1, 300_000).forEach(key -> merchants.add(KeyRange.of(key, key)));

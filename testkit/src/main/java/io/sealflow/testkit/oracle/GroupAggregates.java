@@ -17,6 +17,7 @@ final class GroupAggregates {
 
   private static final class Accumulator {
     long count;
+    boolean hasOverflowed;
 
     /** The sum, least value or greatest value. */
     @Nullable Object value;
@@ -69,7 +70,11 @@ final class GroupAggregates {
         }
         state.distinctValues.add(argument);
       }
-      case SUM, AVG -> state.value = addToSum(previous, argument);
+      case SUM, AVG -> {
+        state.value = addToSum(previous, argument);
+        state.hasOverflowed |=
+            isFiniteFloat(previous) && isFiniteFloat(argument) && !isFiniteFloat(state.value);
+      }
       case MIN, MAX -> {
         int order = CanonicalOrder.compareValues(argument, previous);
         if (previous == null || (function == AggregateFunction.MIN ? order < 0 : order > 0)) {
@@ -77,6 +82,10 @@ final class GroupAggregates {
         }
       }
     }
+  }
+
+  private static boolean isFiniteFloat(@Nullable Object value) {
+    return value instanceof Double number && Double.isFinite(number);
   }
 
   private static Object addToSum(@Nullable Object sum, Object argument) {
@@ -88,6 +97,9 @@ final class GroupAggregates {
 
   private @Nullable Object getValue(Aggregate aggregate) {
     Accumulator state = accumulators[aggregates.indexOf(aggregate)];
+    if (state.hasOverflowed) {
+      throw new ArithmeticException("float64 overflow in " + aggregate);
+    }
     return switch (aggregate.function()) {
       case COUNT -> (Object) state.count;
       case COUNT_DISTINCT ->
