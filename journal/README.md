@@ -97,6 +97,8 @@ the code of their time; the [manual](../README.md) describes the present.
 
 The [known issues](../README.md#known-issues) are those that are open.
 
+- [A session rounds seals by the window of its opening](bug-stale-seal-window.md)
+- [One call exceeds the limit of window state](bug-folded-lanes-overshoot.md)
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
 - [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
 - [`explain` reported a time as closed while its sliding windows were open](bug-explain-sliding-window.md)

@@ -26,3 +26,5 @@ A first form compared only the operands with aggregates. An independent, model-r
 If the present rules remove the order of such a threshold, the automatic upgrade is refused too. A threshold that b34eadf1 already runs without an order is not checked, because that would refuse unchanged pipelines.
 
 **Test.** `StoredRangesTest`.
+
+**Still open.** A threshold that `b34eadf1` already runs without an order is exempt. Its ranges are unknown, so a refusal would hit correct deployments too. Reading the stored rows was not tried. `StoredRangesTest.upgradeChecksAnUnorderedThresholdThatAnEarlierReleaseHasReplaced` is expected to fail; it shows the missing refusal, not the divergence.

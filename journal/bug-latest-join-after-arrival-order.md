@@ -10,7 +10,7 @@
 
 **Rejected.** Keeping only the newer row would give a left record of 10:10 the row of 10:30, which neither order does. Refusing the switch would leave upgraded joins in arrival order, or cost all their state.
 
-**Limit.** A left record that precedes the stored row and all new ones still gets the stored row, as in arrival order. The rows before it were overwritten.
+**Limit.** A left record that precedes the stored row and all new ones still gets the stored row, as in arrival order. The rows before it were overwritten, and their input may be truncated, so no fix can return the right one. `ChangedJoinTest.latestJoinMatchesNoLaterRowThatItStoredInArrivalOrder` is expected to fail.
 
 **Cost.** One comparison for each right record; not measured.
 

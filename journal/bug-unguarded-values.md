@@ -14,3 +14,5 @@ An overflow or an added field that the new pipeline itself computes without that
 **Cost.** One more kind of refusal. In 1,800 replacements of `RandomEditTest`, the refusals were the same as before.
 
 **Test.** `EditedBuiltInsTest`: `movedMapOrOverflowingFilterStaysBehindItsGuard` and `mapThatMovesBeforeTheOperandsOfItsGuardIsRefusedUnlessItOnlyAddsAnOverflow`.
+
+**Still open.** Arithmetic that moves before the lookup of its guard can overflow for a dropped record. A refusal was not tried. `arithmeticThatMovesBeforeTheLookupOfItsGuardReportsNoErrorForADroppedRecord` is expected to fail.

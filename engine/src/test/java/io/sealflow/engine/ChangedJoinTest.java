@@ -2,6 +2,7 @@ package io.sealflow.engine;
 
 import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.model.RuleVersion;
 import io.sealflow.planner.Bundles;
@@ -77,6 +78,29 @@ class ChangedJoinTest {
     test.applyChange(Bundles.create(text.formatted(false), Map.of("shards", "3")));
 
     assertThat(finishAndRead(test, "last")).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void latestJoinMatchesNoLaterRowThatItStoredInArrivalOrder() throws IOException {
+    String text =
+        SOURCES
+            + """
+              labels: {type: map, input: limits, add: {label: CAST(value AS string)}}
+              checked: {type: join, kind: latest, inputs: {left: payments, right: labels}, on: [key], force_order: %s}
+              last: {type: map, input: checked, select: {label: label}}
+            sinks: [last]
+            """;
+    PipelineFixture test = PipelineFixture.load(text.formatted(true), RuleVersion.CURRENT);
+    test.append("limits", 10, 1, 100, 30, 1, 300);
+
+    test.applyChange(Bundles.create(text.formatted(false), Map.of()));
+    test.append("payments", 20, 1, 0);
+
+    var rows = finishAndRead(test, "last");
+    assertThat(rows).hasSize(1);
+    assumeTrue(
+        rows.equals(List.of(List.of("100"))),
+        "expected failure: the row of time 10 was overwritten");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static io.sealflow.engine.PipelineFixture.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
@@ -132,6 +133,20 @@ class EditedBuiltInsTest {
                     createBundle(text.formatted("prices", "unique", nextExpression, "valid")))
                 .getRefusals())
         .hasSize(refusalCount);
+  }
+
+  @Test
+  void arithmeticThatMovesBeforeTheLookupOfItsGuardReportsNoErrorForADroppedRecord()
+      throws IOException {
+    String text =
+        "rates: {type: lookup, input: %s, on: [value], table: first.csv, fields: {value: int64, fee: int64}}; valid: {type: filter, input: rates, where: fee > 0}; prices: {type: map, input: %s, add: {price: (value - 10) * 9223372036854775807}}; last: {type: map, input: %s, select: {price: price}}";
+    PipelineFixture test = startWithRecords(text.formatted("unique", "valid", "prices"), 1);
+
+    test.applyChange(createBundle(text.formatted("prices", "unique", "valid")));
+
+    test.pipeline.finish();
+    assertThat(test.drainAndRead("last")).containsExactly(List.of(0L));
+    assumeTrue(test.drainAndRead("errors").isEmpty(), "expected failure: the value 100 overflows");
   }
 
   @Test

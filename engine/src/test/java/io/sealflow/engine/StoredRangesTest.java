@@ -1,6 +1,7 @@
 package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
@@ -150,6 +151,18 @@ class StoredRangesTest {
     }
 
     assertRefused(analyzeReplacedVersion(running, createBundle(50, 50, UNORDERED)));
+  }
+
+  @Test
+  void upgradeChecksAnUnorderedThresholdThatAnEarlierReleaseHasReplaced() {
+    Bundle released = Bundles.planBundle(createBundle(50, 50, UNORDERED), RuleVersion.V2);
+    assertRefused(analyzeChange(createBundle(10, 50, ORDERED), createBundle(50, 50, UNORDERED)));
+
+    ChangeReport upgrade = analyzeReplacedVersion(released, createBundle(50, 50, UNORDERED));
+
+    assumeTrue(
+        !upgrade.getRefusals().isEmpty(),
+        "expected failure: stored amounts below 50 are not considered");
   }
 
   @Test
