@@ -27,6 +27,7 @@ final class AssembledCluster {
   private final List<NodeSpec> nodes;
   private final Set<SimulatedNode> nodesWithoutBackup = new HashSet<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
+  private WorkerSettings workerSettings;
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
     this(simulation, nodes, WorkerSettings.DEFAULT);
@@ -52,6 +53,7 @@ final class AssembledCluster {
       Function<NodeSpec, CompiledPipeline.Compiler> compilers) {
     this.simulation = simulation;
     this.nodes = nodes;
+    this.workerSettings = workerSettings;
 
     for (NodeSpec node : nodes) {
       simulation.addNode(
@@ -65,7 +67,7 @@ final class AssembledCluster {
                       compilers.apply(node),
                       context.loop(),
                       journalSettings,
-                      workerSettings,
+                      this.workerSettings,
                       FeedServer.DEFAULT_PEERS_PER_TICK,
                       new CurrentRulesPlanner(context.loop()))));
     }
@@ -78,6 +80,11 @@ final class AssembledCluster {
         IntStream.range(0, 3)
             .mapToObj(id -> Simulation.createNodeSpec(id, NodeRole.values()))
             .toList());
+  }
+
+  /** Takes effect at the next start of each worker. */
+  void setCallbackTimeout(Duration timeout) {
+    workerSettings = workerSettings.withCallbackTimeout(timeout);
   }
 
   /** Lets {@code node} keep running on its disk when a backup is restored. */

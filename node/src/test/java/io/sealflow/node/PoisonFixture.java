@@ -84,7 +84,7 @@ abstract class PoisonFixture {
   }
 
   Simulation simulation;
-  final List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
+  List<NodeSpec> nodes = ClusterLayout.DEFAULT.createNodes();
   AssembledCluster cluster;
   SealflowClient client;
   AdminClient admin;

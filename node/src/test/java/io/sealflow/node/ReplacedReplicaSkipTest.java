@@ -2,13 +2,19 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
@@ -49,15 +55,74 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
   @EnumSource(names = {"NONE", "SEAL", "FOLD", "ORDER"})
   void deliveredRecordCannotBeSkippedIfNoVoterReports(Placement placement) {
     deliverRecordAndWipeVoter(placement);
+    restartWithoutFirstWorker();
+
+    assertThat(getAlarms()).hasSize(2);
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void deliveredRecordCannotBeSkippedAfterTheRestoreOfAnOldMarker(Placement placement) {
+    startProducer(placement, 1);
+    sendHour(0);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    sendHour(1);
+    List<SimulatedNode> workers = getWorkers();
+    var stoppedDisk = workers.get(2).getDisk().takeSnapshot();
+    workers.get(1).crash();
+    REMAINING_FAILURES.set(0);
+    cluster.setCallbackTimeout(CallbackPolicy.DEFAULT_TIMEOUT.multipliedBy(2));
+    workers.get(0).restart();
+    workers.get(2).restart();
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
+    simulation.runUntil(
+        () ->
+            HourlyTotalsJob.pollBatch(consumer) instanceof SinkBatch batch
+                && batch.getColumn("id").values()[batch.getRowCount() - 1] >= POISON_ID,
+        Duration.ofSeconds(30));
+
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    cluster.setCallbackTimeout(CallbackPolicy.DEFAULT_TIMEOUT);
+    workers.get(2).getDisk().restore(stoppedDisk);
+    restartWithoutFirstWorker();
+
+    assumeSkipIsRefused("expected failure: a restored marker has outdated predecessor offsets");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void deliveredRecordCannotBeSkippedAfterASpareReplacesTheAbsentVoter(Placement placement) {
+    nodes = new ClusterLayout(3, 3, 4).createNodes();
+    deliverRecordAndWipeVoter(placement);
+    getWorkers().getFirst().crash();
+    // A replacement needs one running replica, so the record must not reach that one yet.
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof FeedMessages.Data));
+    simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(NodeRole.CONTROLLER))
+        .forEach(SimulatedNode::restart);
+    getWorkers().get(1).restart();
+    simulation.runFor(Duration.ofSeconds(100));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    getWorkers().get(2).restart();
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assumeSkipIsRefused("expected failure: the empty log of a spare bounds the committed output");
+  }
+
+  private void restartWithoutFirstWorker() {
     SimulatedNode voter = getWorkers().getFirst();
     voter.crash();
     simulation.getNodes().stream()
         .filter(node -> !node.equals(voter))
         .forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(40));
+  }
 
-    assertThat(getAlarms()).hasSize(2);
-    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+  private void assumeSkipIsRefused(String assumptionMessage) {
+    Throwable refusal = catchThrowable(this::skipRecord);
+    assumeTrue(refusal != null, assumptionMessage);
+    assertThat(refusal).hasMessageContaining("may have been delivered");
   }
 
   @ParameterizedTest
