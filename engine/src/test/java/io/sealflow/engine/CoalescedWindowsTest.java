@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,14 @@ class CoalescedWindowsTest {
       List<List<?>> partitions = new ArrayList<>();
       PartitionCloser.Finisher finisher =
           (slots, keys) -> {
+            Batch windows = keys.project(new int[] {1, 2});
+            assertThat(
+                    IntStream.range(0, keys.rowCount())
+                        .mapToObj(windows::getRow)
+                        .distinct()
+                        .count())
+                .as("the number of windows in one call of the finisher")
+                .isOne();
             for (int row = 0; row < keys.rowCount(); row++) {
               partitions.add(
                   List.of(keys.getRow(row), slots.getWords(row)[slots.getOffset(row) + countWord]));

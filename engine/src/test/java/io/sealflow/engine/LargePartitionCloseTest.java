@@ -75,6 +75,31 @@ class LargePartitionCloseTest {
     }
   }
 
+  /** Emits the key of each partition to two outputs. Its stored text makes the window spill. */
+  public static final class TwoOutputEmitter implements Component {
+    private InputField text;
+    private ObjectSlot<String> storedText;
+    private List<Output> outputs;
+
+    @Override
+    public void configure(Configuration configuration) {
+      text = configuration.getInput("in").getField("text");
+      storedText = configuration.declareObject(Codec.STRING);
+      outputs = List.of(configuration.getOutput("first"), configuration.getOutput("second"));
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.setObject(storedText, row.getString(text));
+    }
+
+    @Override
+    public void onClose(State state) {
+      long key = Long.parseLong(state.getObject(storedText).strip());
+      outputs.forEach(output -> output.setLong(output.getField("key"), key).emit());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -96,6 +121,32 @@ class LargePartitionCloseTest {
                 .mapToInt(entry -> BatchCodec.decode(entry.array()).rowCount())
                 .sum())
         .isEqualTo(PARTITION_COUNT);
+  }
+
+  /** The free memory divides a close into calls, which must not change how outputs interleave. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        closed: {type: aggregate, input: events, by: [key, hour], compute: {text: max(text), ratio: 1 / (max(key) % 7)}},
+        results: {type: filter, input: closed, where: 10 / (key % 5) > 2}""",
+        """
+        closed: {type: custom, class: io.sealflow.engine.LargePartitionCloseTest$TwoOutputEmitter,
+          inputs: {in: events}, outputs: {first: {key: int64}, second: {key: int64}},
+          paths: [{from: in, to: first, label: OW, gate: [key, hour], final: true, commutative: true},
+                  {from: in, to: second, label: OW, gate: [key, hour], final: true, commutative: true}]},
+        results: {type: union, inputs: [closed.first, closed.second]}"""
+      })
+  void downstreamComponentsEmitTheSameBytesAtAnyMemoryLimit(String components) {
+    String text =
+        PIPELINE.replace("results: ", "").formatted(components.replace('\n', ' '), "results");
+    CompiledPipeline pipeline =
+        new PipelineCompiler().compile(Bundles.create(text, Map.of("combine", "false")));
+
+    Map<Integer, List<ByteBuffer>> expected = runEngine(pipeline, 1L << 40);
+
+    assertThat(expected).isNotEmpty();
+    assertThat(runEngine(pipeline, 1 << 19)).isEqualTo(expected);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,9 @@ class GatewayBackpressureTest {
   private static final String PADDING = "\n".repeat(25_000);
 
   private static final String PERMIT_REFUSAL = "still waiting for the ingest nodes";
+  private static final int WRITE_PERMIT_COUNT = 64;
+  private static final ClusterLayout LAYOUT =
+      new ClusterLayout(1, 3, 3, 1, Map.of("memory", "1GiB", "disk_budget", "64MiB"));
 
   @TempDir Path directory;
   private final Set<String> refusals = ConcurrentHashMap.newKeySet();
@@ -58,17 +62,45 @@ class GatewayBackpressureTest {
     checkBackpressure(40, EVENT + PADDING);
   }
 
+  /** Unlike those without credit, events that wait for an acknowledgement keep their permits. */
+  @Test
+  void commitsPassEventsThatHaveExhaustedTheirPermits() throws Exception {
+    int producerCount = WRITE_PERMIT_COUNT;
+    String body = EVENT.replace("xx", "");
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
+    var executor = Executors.newVirtualThreadPerTaskExecutor();
+    try (var pipeline = new DeployedPipeline(cluster, PIPELINE, 1)) {
+      GatewayClient gateway = createClient(cluster);
+      for (int index = 0; index < producerCount; index++) {
+        String path = PRODUCERS + "stalled-" + index + "/events?first_sequence=0";
+        waitUntil("the session is open", () -> gateway.post(path, body).status() == 200);
+      }
+      pipeline.getNodeIds(NodeRole.INGEST).forEach(cluster::kill);
+
+      var replies = new ExecutorCompletionService<Reply>(executor);
+      for (int index = 0; index < producerCount; index++) {
+        String path = PRODUCERS + "stalled-" + index + "/events?first_sequence=1";
+        replies.submit(() -> gateway.post(path, body));
+      }
+
+      assertThat(replies.take().get().body()).contains(PERMIT_REFUSAL);
+      assertThat(gateway.send("PUT", "/v1/sinks/events/subscriptions/reader", "").status())
+          .isEqualTo(200);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private GatewayClient createClient(LocalCluster cluster) {
+    return new GatewayClient(
+        cluster.getNodes(NodeRole.GATEWAY).getFirst(), directory.resolve("credentials/admin.pem"));
+  }
+
   private void checkBackpressure(int producerCount, String body) throws Exception {
-    LocalCluster cluster =
-        LocalCluster.start(
-            directory,
-            new ClusterLayout(1, 3, 3, 1, Map.of("memory", "1GiB", "disk_budget", "64MiB")));
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
     var executor = Executors.newVirtualThreadPerTaskExecutor();
     try (var _ = new DeployedPipeline(cluster, PIPELINE, 1)) {
-      GatewayClient gateway =
-          new GatewayClient(
-              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
-              directory.resolve("credentials/admin.pem"));
+      GatewayClient gateway = createClient(cluster);
       var firstRefusal = new CountDownLatch(1);
       for (int index = 0; index < producerCount; index++) {
         String name = "stalled-" + index;
