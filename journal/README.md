@@ -214,6 +214,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [The restarted import of a deleted topic joined its removed producers again](bug-import-rejoins-after-removal.md)
 - [Producers that seal keys in different orders block each other](bug-key-seal-deadlock.md)
+- [An expired producer blocks the key seals of the others](bug-expired-producer-key-seals.md)
 - [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)
