@@ -22,3 +22,5 @@ The same happened with one such partition in each of 1,000 short windows, once t
 **Fix.** `PartitionCloser` finishes all partitions of a key range, for every component. The special case for `top` is gone.
 
 **Test.** `LargePartitionCloseTest` compares the encoded batches of results and errors with those of an engine that spills nothing. It replaces the comparison of chunk boundaries in `OversizedWindowTest`.
+
+An independent, model-run review added the comparison for a union of two outputs and for a failing filter after the close. `CoalescedWindowsTest` again checks that no call of the finisher spans two windows. Held output has no such comparison.

@@ -17,3 +17,7 @@ A process that was registered before its shard was created has no predecessor. T
 a spare replaces the absent voter before the lost disk is repaired; the stopped replicas cannot read their `ARRIVAL` output.
 
 **Test.** `ReplacedReplicaSkipTest.deliveredRecordCannotBeSkippedIfNoVoterReports`.
+
+**Still open.** A model-run review reproduced the first two limits in simulation, for sealed and ordered stages. `deliveredRecordCannotBeSkippedAfterTheRestoreOfAnOldMarker` and `deliveredRecordCannotBeSkippedAfterASpareReplacesTheAbsentVoter` are expected to fail.
+The spare is placed only if the third replica has not yet reached the record.
+The third limit remains a suspicion: with the polls or the chunks of their `ARRIVAL` output dropped, the replicas reported no stop, so nothing could be skipped. A loss of that output later in the run was not tried.

@@ -15,3 +15,6 @@
 **Limit.** A replica without disk space or credit still takes its checkpoint, because it could otherwise wait forever. So does one at the barrier of a replacement.
 
 **Test.** `UnorderedSkipTest.uncountedSkipMovesToTheFailingRecordAfterASlowReplay`.
+
+**Still open.** A model-run review reproduced the limit for disk space: `uncountedSkipMovesToTheFailingRecordWithoutSpillSpace` is expected to fail. The disks shrink to 300 MiB during the replay, and the shard stops at the same id again.
+With 100 MiB, which leave no room for a checkpoint, the skip moved. A lack of credit and the barrier were not tried.

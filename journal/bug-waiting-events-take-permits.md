@@ -41,3 +41,5 @@ and the retry is refused at once. Only a request that loses its credit while it 
 
 **Test.** `GatewayBackpressureTest.largeRequestsThatWaitForDiskSpaceLeaveMemoryToOtherProducers`. `.sealsAndCommitsPassEventsThatWaitForDiskSpace` used to wait for the permits to be exhausted, which is no longer certain.
 With the same load it now waits for a refusal for disk space, and also requires that a producer with credit saves its events.
+
+An independent, model-run review found that this left the limit of 56 requests without a test. `.commitsPassEventsThatHaveExhaustedTheirPermits` now reaches it while the ingest nodes are down, and requires the refusal and a stored subscription. No test saves a seal in that state.
