@@ -37,6 +37,23 @@ public class EqualRecordSkipTest extends PoisonFixture {
       sinks: [subject.out]
       """;
 
+  private static final String PREFIX_PIPELINE =
+      """
+      pipeline: poison
+      sources:
+        events: {fields: {time: timestamp, key: int64, id: int64}, seal: [time], producers: 1, session_timeout: never}
+      components:
+        subject:
+          type: custom
+          class: io.sealflow.node.EqualRecordSkipTest$SecondRecordFailure
+          inputs: {events: events}
+          outputs: {out: {id: int64}}
+          order_by: [time]
+          release: prefix
+          paths: [{from: events, to: out, label: OW, gate: [key]}]
+      sinks: [subject.out]
+      """;
+
   /** Emits each id, and fails on the second {@link #POISON_ID} of a run. */
   public static final class SecondRecordFailure implements Component {
     private InputField id;
@@ -137,6 +154,27 @@ public class EqualRecordSkipTest extends PoisonFixture {
     assertThat(getAlarms()).hasSize(3).noneMatch(alarm -> alarm.contains("skip-record"));
   }
 
+  /** The record number of the failure is below, equal to or above that of the delivered record. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void sealedSkipKeepsAnEqualRecordOfAnEarlierStep(int failureIndex) {
+    pipelineTemplate = PREFIX_PIPELINE;
+    startProducer(Placement.SEAL, 1);
+    sendPrefixStep(0, -1);
+    simulation.runFor(Duration.ofSeconds(10));
+    sendPrefixStep(1, 1);
+    simulation.runFor(Duration.ofMillis(200));
+    sendPrefixStep(2, failureIndex);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("skip-record"));
+    skipRecord();
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id")).hasSize(8).containsOnlyOnce(POISON_ID);
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+  }
+
   /** The slow replica repeats the equal records after its only peer has stopped. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 20})
@@ -174,6 +212,15 @@ public class EqualRecordSkipTest extends PoisonFixture {
     await(producer.sendBatch(events.build()));
     await(producer.seal(HOUR));
     simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  private void sendPrefixStep(int hour, int poisonIndex) {
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    for (long index = 0; index < 3; index++) {
+      events.addRow(List.of(hour * HOUR + index, 0L, index == poisonIndex ? POISON_ID : index));
+    }
+    await(producer.sendBatch(events.build()));
+    await(producer.seal((hour + 1) * HOUR));
   }
 
   private void sendPoisonRecords(int recordCount) {

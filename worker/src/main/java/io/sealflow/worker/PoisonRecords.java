@@ -235,11 +235,20 @@ final class PoisonRecords {
     return storeFailure(failure, program, replica);
   }
 
-  /** All runs of an ordered shard meet the marker's record at its point, after any equal ones. */
+  /**
+   * All runs of an ordered shard, or of a step in mode SEAL, meet the marker's record at its point,
+   * after any equal ones.
+   */
   private boolean isBeforeMarker(ShardReplica replica) {
     return marker != null
-        && context.getStage().mode().isOrdered()
+        && (context.getStage().mode().isOrdered() || isInSealedStep(marker))
         && !SkipPoints.hasReached(context, replica.getCompletedFrontier(), marker.stop.point());
+  }
+
+  private boolean isInSealedStep(Marker known) {
+    return context.getStage().mode().emitsOnlyAtSteps()
+        && known.isFirstAttempt
+        && known.stop.skipMode() != SkipMode.FROM_CHECKPOINT;
   }
 
   /** Ends a running {@link EqualRecordReplay}; returns true if another run must follow. */
@@ -325,15 +334,17 @@ final class PoisonRecords {
     if (!failure.isValueIdentified()) {
       return SkipMode.FROM_CHECKPOINT;
     }
+    boolean isInStep = replica.getRunningStep() != ShardScheduler.NO_STEP;
     if (context.getStage().mode().hasWrittenOutputs()) {
-      return replica.getRunningStep() == ShardScheduler.NO_STEP
-          ? SkipMode.FROM_POINT
-          : SkipMode.FROM_STEP;
+      return isInStep ? SkipMode.FROM_STEP : SkipMode.FROM_POINT;
     }
     // Runs flush at different records, so stored entries alone do not show an earlier record.
     Marker known = findMarker(failure);
-    return known != null && recordCount < known.recordNumber && replica.isRecomputing()
-        ? SkipMode.FORBIDDEN
+    if (known != null && recordCount < known.recordNumber && replica.isRecomputing()) {
+      return SkipMode.FORBIDDEN;
+    }
+    return isInStep && context.getStage().mode().emitsOnlyAtSteps()
+        ? SkipMode.FROM_STEP
         : SkipMode.FROM_CHECKPOINT;
   }
 

@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * that any two points are comparable, as are a point and any later frontier of a replica.
  */
 record SkipPoints(ShardContext context, List<Decision> decisions) {
-  /** In mode INHERITED_ORDER, runs apply the steps of other sources at different entries. */
+  /**
+   * In mode SEAL, runs apply a step at different feed offsets. In mode INHERITED_ORDER, they apply
+   * the steps of other sources at different entries.
+   */
   static boolean hasReached(ShardContext context, Frontier frontier, InputPoint point) {
+    if (context.getStage().mode().emitsOnlyAtSteps()) {
+      return frontier.step() >= point.step();
+    }
     long step = context.getStage().mode().readsOneLog() ? 0 : point.step();
     return context.hasReached(
         frontier, context.toFrontier(new InputPoint(point.feedOffsets(), point.cutOffset(), step)));

@@ -27,6 +27,7 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -121,10 +122,12 @@ public final class PoisonRecordService {
       ShardPlacement placement, PoisonRecord record, List<Integer> nodes, List<PoisonStop> stops) {
     InputPoint point =
         stops.stream().map(PoisonStop::point).reduce(InputPoint::merge).orElseThrow();
-    if (getStage(placement).mode().isOrdered()) {
+    Stage.Mode mode = getStage(placement).mode();
+    if (mode.isOrdered() || isInSealedStep(placement, record, stops)) {
       return new Decision(record, nodes, null, point, false);
     }
-    if (stops.stream().allMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT)) {
+    if (mode.emitsOnlyAtSteps()
+        || stops.stream().allMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT)) {
       return new Decision(record, nodes, null);
     }
     // A record that stops the shard again lies before its own skip point.
@@ -137,6 +140,15 @@ public final class PoisonRecordService {
                         stop.skipMode() == SkipMode.FROM_STEP
                             && stop.point().step() < point.step());
     return new Decision(record, nodes, null, isSingleSkip ? null : point, isSingleSkip);
+  }
+
+  /** Returns whether all replicas in mode SEAL run the callback of {@code record} in one step. */
+  private boolean isInSealedStep(
+      ShardPlacement placement, PoisonRecord record, Collection<PoisonStop> stops) {
+    return getStage(placement).mode().emitsOnlyAtSteps()
+        && stops.stream()
+            .filter(stop -> stop.record().equals(record))
+            .noneMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT);
   }
 
   /** One of {@code stoppedNodes} may have replaced a replica that voted for the record's output. */
@@ -234,16 +246,16 @@ public final class PoisonRecordService {
     return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
   }
 
-  /** The other replicas may have delivered an equal record of an earlier cut or inherited entry. */
+  /** The other replicas may have delivered an equal record of an earlier step, cut or entry. */
   private List<Integer> findNodesAtLastOccurrence(
       ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
+    boolean isInStep = isInSealedStep(placement, record, stops.values());
     NavigableMap<Long, List<Integer>> nodesByCutOffset = new TreeMap<>();
     stops.forEach(
         (nodeId, stop) -> {
           if (record.equals(stop.record())) {
-            nodesByCutOffset
-                .computeIfAbsent(getOrderOffset(placement, stop.point()), _ -> new ArrayList<>())
-                .add(nodeId);
+            long offset = isInStep ? stop.point().step() : getOrderOffset(placement, stop.point());
+            nodesByCutOffset.computeIfAbsent(offset, _ -> new ArrayList<>()).add(nodeId);
           }
         });
     return nodesByCutOffset.lastEntry().getValue().stream()
