@@ -2,7 +2,9 @@ package io.sealflow.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +57,23 @@ class PartitionedSequencerTest {
 
     assertThat(cluster.writtenLogs.getWriterNode(CUT_LOG)).isEqualTo(activeNode);
     assertThat(cluster.getRows(FakePipeline.ORDERED)).hasSize(3 * cluster.getEvents().size());
+  }
+
+  @Test
+  void standbyReplacesASequencerThatIsRecordedAsDown() {
+    recordAsDown(activeNode);
+    simulation.runFor(Duration.ofSeconds(3));
+    int successorNode = cluster.writtenLogs.getWriterNode(CUT_LOG);
+    assertThat(successorNode).isNotEqualTo(activeNode);
+
+    cluster.runLoad(Duration.ofSeconds(1));
+    OutputChecker.drainAndCheck(cluster);
+    assertThat(cluster.writtenLogs.getWriterNode(CUT_LOG)).isEqualTo(successorNode);
+  }
+
+  private void recordAsDown(int nodeId) {
+    cluster.control.putRecord(
+        new NodeRecord(Simulation.createNodeSpec(nodeId, NodeRole.SEQUENCER), 1, false, false, 0));
   }
 
   private void cutLinks(int nodeId, List<Integer> peerIds) {

@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -48,10 +49,7 @@ public final class SequencerRole {
     this.metadata = metadata;
     this.feeds = feeds;
     elections = new WriterElections(node, metadata, writers, SequencerHeartbeat::new);
-    node.network()
-        .setHandler(
-            SequencerHeartbeat.class,
-            (peer, heartbeat) -> elections.onHeartbeat(peer, heartbeat.logs()));
+    node.network().setHandler(SequencerHeartbeat.class, this::onHeartbeat);
     node.network()
         .setHandler(
             SequencerMessages.CycleCredit.class,
@@ -78,6 +76,13 @@ public final class SequencerRole {
         .map(CutWriter::findPosition)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** A live standby ignores a sequencer that is down, which gets no new logs or seal steps. */
+  private void onHeartbeat(Peer peer, SequencerHeartbeat heartbeat) {
+    if (metadata.isLive(peer.getNodeId()) || !metadata.isLive(node.node().id())) {
+      elections.onHeartbeat(peer, heartbeat.logs());
+    }
   }
 
   private void onMetadataChange(MetadataChange change) {
