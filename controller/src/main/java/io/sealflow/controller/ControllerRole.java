@@ -48,6 +48,7 @@ import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataScope;
+import io.sealflow.protocol.metadata.Revocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,13 +101,9 @@ public final class ControllerRole implements AutoCloseable {
     this.declaredNodes = () -> initialNodes;
     leaderNetwork = new LeaderNetwork(context.network(), agent::getPeerWithFallback);
     context.network().setHandler(Call.class, this::handleCall);
-    context
-        .network()
-        .setHandler(
-            ForwardedCall.class,
-            (proxy, message) ->
-                handleCall(ForwardedPeer.createForCaller(proxy, message), message.call()));
-    new MessageForwarder(context.network(), agent.getControllerClient().getControllerIds());
+    context.network().setHandler(ForwardedCall.class, this::handleForwardedCall);
+    new MessageForwarder(
+        context.network(), agent.getMetadata(), agent.getControllerClient().getControllerIds());
     context.metrics().addCollector(this::collectMetrics);
     stateMachine.getMetadata().addListener(this::publishAsFollower);
     consensus.start(new ConsensusListener());
@@ -134,6 +131,12 @@ public final class ControllerRole implements AutoCloseable {
   @Override
   public void close() {
     consensus.close();
+  }
+
+  private void handleForwardedCall(Peer proxy, ForwardedCall message) {
+    if (!Revocations.hasChangedSince(stateMachine.getMetadata(), message.metadataVersion())) {
+      handleCall(ForwardedPeer.createForCaller(proxy, message), message.call());
+    }
   }
 
   private void handleCall(Peer peer, Call call) {

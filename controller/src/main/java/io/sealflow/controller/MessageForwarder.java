@@ -8,6 +8,7 @@ import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardedMessage;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import java.util.LinkedHashMap;
@@ -20,13 +21,16 @@ final class MessageForwarder {
   private record CallKey(Principal principal, long callId) {}
 
   private final Network network;
+  private final ClusterMetadata metadata;
   private final List<Integer> controllerIds;
 
   /** The callers of the latest calls. A retry restores an evicted entry. */
   private final LinkedHashMap<CallKey, Peer> callers = new LinkedHashMap<>();
 
-  MessageForwarder(Network network, List<Integer> controllerIds) {
+  /** {@code metadata} must be the copy whose revocations {@code network} enforces. */
+  MessageForwarder(Network network, ClusterMetadata metadata, List<Integer> controllerIds) {
     this.network = network;
+    this.metadata = metadata;
     this.controllerIds = controllerIds;
     network.setHandler(ForwardCall.class, this::forwardCall);
     network.setHandler(ForwardAnswer.class, this::forwardAnswer);
@@ -44,20 +48,23 @@ final class MessageForwarder {
     }
     sendIfWritable(
         network.getPeer(request.targetId()),
-        new ForwardedCall(caller.getPrincipal(), caller.getNodeId(), request.call()));
+        new ForwardedCall(
+            caller.getPrincipal(), caller.getNodeId(), metadata.getVersion(), request.call()));
   }
 
   private void forwardAnswer(Peer sender, ForwardAnswer request) {
     Peer caller = callers.get(new CallKey(request.principal(), request.callId()));
     if (caller != null) {
-      sendIfWritable(caller, new ForwardedMessage(sender.getNodeId(), request.answer()));
+      sendIfWritable(
+          caller,
+          new ForwardedMessage(sender.getNodeId(), metadata.getVersion(), request.answer()));
     }
   }
 
   private void forwardMessage(Peer sender, ForwardMessage request) {
     sendIfWritable(
         network.getPeer(request.targetId()),
-        new ForwardedMessage(sender.getNodeId(), request.message()));
+        new ForwardedMessage(sender.getNodeId(), metadata.getVersion(), request.message()));
   }
 
   /** Forwarded messages are repeated, and must not fill the queue that Raft messages share. */

@@ -27,6 +27,7 @@ import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.Revocations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -94,6 +95,8 @@ public final class NodeAgent {
     controllers = new ControllerClient(loop, network, controllerIds);
     follower = new MetadataFollower(loop, network, controllers, MetadataScope.NODE, tree, nodeId);
     fallbackRouter = new FallbackRouter(context, follower.getMetadata(), controllerIds);
+    controllers.setForwardedMessageFilter(
+        envelope -> !Revocations.hasChangedSince(getMetadata(), envelope.metadataVersion()));
     identityStore = new DiskIdentityStore(loop, context.disk());
     // The first listener, so that the position is written before any role acts on a change.
     follower

@@ -3,13 +3,27 @@ package io.sealflow.controller.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.control.CallMessages.Call;
+import io.sealflow.protocol.control.CallMessages.CallStamp;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardAnswer;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardCall;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardMessage;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardedMessage;
+import io.sealflow.protocol.control.ForwardingMessages.LinkProbe;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNetwork;
+import io.sealflow.simulator.SimulatedNode;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +78,20 @@ class PartitionedLeaderTest {
   }
 
   @Test
+  void forwardsCallsAfterARevocation() {
+    commitRevocation();
+
+    opensAProducerWithoutALinkToIt(Direction.BOTH);
+  }
+
+  @Test
+  void forwardsLogRecoveryAfterARevocation() {
+    commitRevocation();
+
+    recoversALogWithoutLinksToItsReplicas(Direction.BOTH);
+  }
+
+  @Test
   void authorizesAForwardedCallWithTheCallersCredential() {
     SimulatedClient client = addProducerClient("events/second");
     cutLink(client.getAddress(), Direction.BOTH);
@@ -87,6 +115,46 @@ class PartitionedLeaderTest {
     commitWithNewWriter();
 
     assertThat(countForwardedMessages()).isPositive().isEqualTo(forwardedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, 1"})
+  void answersACallOnlyIfItsProxyKnewTheLastRevocation(int versionOffset, long expectedCount) {
+    long proxyVersion = commitRevocation() + versionOffset;
+    Principal caller = new Principal(Principal.Role.ADMIN, "operator");
+    Call call = new Call(1, CallStamp.NONE, CallStamp.NONE, new byte[0]);
+
+    sendFromFollower(leaderId, new ForwardedCall(caller, Peer.CLIENT_NODE_ID, proxyVersion, call));
+
+    assertThat(network.getMessageCount(ForwardAnswer.class)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 0", "0, 1"})
+  void answersAMessageOnlyIfItsProxyKnewTheLastRevocation(int versionOffset, long expectedCount) {
+    long proxyVersion = commitRevocation() + versionOffset;
+    WireWriter writer = new WireWriter();
+    MessageCodec.encode(new LinkProbe(), writer);
+
+    sendFromFollower(0, new ForwardedMessage(1, proxyVersion, writer.toByteArray()));
+
+    assertThat(network.getMessageCount(ForwardMessage.class)).isEqualTo(expectedCount);
+  }
+
+  /** Returns the metadata version of the revocation. */
+  private long commitRevocation() {
+    cluster.await(
+        cluster.createAdmin().revokeCredentials(new Revocations(Set.of("1"), Set.of(), Set.of())));
+    cluster.runFor(1000);
+    return cluster.getMetadata().getRecordVersion(Revocations.KEY);
+  }
+
+  private void sendFromFollower(int targetId, Message message) {
+    int followerId =
+        LogCluster.CONTROLLER_IDS.stream().filter(id -> id != leaderId).findFirst().orElseThrow();
+    SimulatedNode follower = cluster.simulation.getNode(followerId);
+    follower.getLoop().execute(() -> follower.getNetwork().getPeer(targetId).send(message));
+    cluster.runFor(1000);
   }
 
   private long countForwardedMessages() {

@@ -10,6 +10,7 @@ import io.sealflow.protocol.control.CallMessages.CallStamp;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
 import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardedMessage;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the controller leader: finds it, and retries. There is one for each {@link Network}. */
@@ -37,6 +39,7 @@ public final class ControllerClient {
   private final Network network;
   private final List<Integer> controllerIds;
   private final CallRouter router;
+  private Predicate<ForwardedMessage> forwardedMessageFilter = envelope -> true;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
   private int leaderId;
   private CallStamp latestStamp = CallStamp.NONE;
@@ -50,7 +53,7 @@ public final class ControllerClient {
     this.controllerIds = List.copyOf(controllerIds);
     leaderId = controllerIds.get(0);
     router = new CallRouter(loop, network, this.controllerIds);
-    ForwardedPeer.registerHandler(network);
+    ForwardedPeer.registerHandler(network, envelope -> forwardedMessageFilter.test(envelope));
     setAnswerHandler(CallReply.class, this::handleReply);
     setAnswerHandler(CallFailure.class, this::handleFailure);
     setAnswerHandler(NotLeader.class, this::handleNotLeader);
@@ -75,6 +78,11 @@ public final class ControllerClient {
 
   public List<Integer> getControllerIds() {
     return controllerIds;
+  }
+
+  /** Drops the forwarded messages and answers for which {@code filter} returns false. */
+  public void setForwardedMessageFilter(Predicate<ForwardedMessage> filter) {
+    forwardedMessageFilter = filter;
   }
 
   /** Returns the controller that is presumed to lead. */

@@ -12,6 +12,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A peer to which a controller, the proxy, forwards all messages. */
 public final class ForwardedPeer implements Peer {
@@ -45,13 +46,16 @@ public final class ForwardedPeer implements Peer {
   }
 
   /** Passes forwarded messages to the handlers of {@code network}. Replies take the same proxy. */
-  static void registerHandler(Network network) {
+  static void registerHandler(Network network, Predicate<ForwardedMessage> isAccepted) {
     network.setHandler(
         ForwardedMessage.class,
-        (proxy, envelope) ->
+        (proxy, envelope) -> {
+          if (isAccepted.test(envelope)) {
             network.dispatchMessage(
                 createForNode(proxy, envelope.senderId()),
-                MessageCodec.decode(new WireReader(envelope.message()))));
+                MessageCodec.decode(new WireReader(envelope.message())));
+          }
+        });
   }
 
   @Override

@@ -7,7 +7,12 @@ import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.Principal.Role;
 
-/** The envelopes in which a controller forwards messages around a failed link of the leader. */
+/**
+ * The envelopes in which a controller forwards messages around a failed link of the leader.
+ *
+ * <p>{@code metadataVersion} is that controller's version when it accepted the message. A node
+ * drops the envelope if it knows a later revocation, which may cover the original sender.
+ */
 public final class ForwardingMessages implements MessageCatalog {
   /** Asks a controller to send {@code call} to the controller {@code targetId}. */
   @MessageType(
@@ -17,7 +22,8 @@ public final class ForwardingMessages implements MessageCatalog {
 
   /** A call whose caller the sending controller has authenticated as {@code principal}. */
   @MessageType(id = 274)
-  public record ForwardedCall(Principal principal, int callerId, Call call) implements Message {}
+  public record ForwardedCall(Principal principal, int callerId, long metadataVersion, Call call)
+      implements Message {}
 
   /**
    * Asks the sender of a {@link ForwardedCall} to send the encoded {@code answer} to the caller.
@@ -31,7 +37,8 @@ public final class ForwardingMessages implements MessageCatalog {
 
   /** An encoded message or answer of the node {@code senderId}. */
   @MessageType(id = 277)
-  public record ForwardedMessage(int senderId, byte[] message) implements Message {}
+  public record ForwardedMessage(int senderId, long metadataVersion, byte[] message)
+      implements Message {}
 
   /** Tests both directions of a direct link. It is never forwarded. */
   @MessageType(id = 278)

@@ -35,6 +35,11 @@ public record Revocations(
     return Objects.requireNonNullElse(metadata.getRecord(KEY, Revocations.class), NONE);
   }
 
+  /** Returns whether {@code metadata} has a revocation that is later than {@code version}. */
+  public static boolean hasChangedSince(ClusterMetadata metadata, long version) {
+    return metadata.getRecordVersion(KEY) > version;
+  }
+
   public Revocations union(Revocations other) {
     return new Revocations(
         unite(serialNumbers, other.serialNumbers),
