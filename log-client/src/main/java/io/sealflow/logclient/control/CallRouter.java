@@ -2,7 +2,6 @@ package io.sealflow.logclient.control;
 
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardCall;
-import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import java.util.HashMap;
@@ -16,22 +15,19 @@ import java.util.Set;
  * also goes through a proxy, until an answer arrives on the direct link.
  */
 final class CallRouter {
-  private final EventLoop loop;
   private final Network network;
   private final List<Integer> controllerIds;
   private final Set<Integer> timedOutIds = new HashSet<>();
-  private final Map<Integer, Integer> proxyIdsByTarget = new HashMap<>();
+  private final Map<Integer, List<Integer>> proxyIdsByTarget = new HashMap<>();
 
-  CallRouter(EventLoop loop, Network network, List<Integer> controllerIds) {
-    this.loop = loop;
+  CallRouter(Network network, List<Integer> controllerIds) {
     this.network = network;
     this.controllerIds = controllerIds;
   }
 
   void sendCall(int targetId, Call call) {
     network.getPeer(targetId).send(call);
-    Integer proxyId = proxyIdsByTarget.get(targetId);
-    if (proxyId != null) {
+    for (int proxyId : proxyIdsByTarget.getOrDefault(targetId, List.of())) {
       network.getPeer(proxyId).send(new ForwardCall(targetId, call));
     }
   }
@@ -47,13 +43,13 @@ final class CallRouter {
     }
   }
 
-  /** The first proxy is {@code followerId}. After a further timeout, a random one replaces it. */
+  /** The first proxy is {@code followerId}. After a further timeout, all followers are proxies. */
   void recordLeaderHint(int followerId, int leaderId) {
     if (followerId != leaderId
         && timedOutIds.remove(leaderId)
-        && proxyIdsByTarget.putIfAbsent(leaderId, followerId) != null) {
+        && proxyIdsByTarget.putIfAbsent(leaderId, List.of(followerId)) != null) {
       List<Integer> followerIds = controllerIds.stream().filter(id -> id != leaderId).toList();
-      proxyIdsByTarget.put(leaderId, followerIds.get(loop.getRandom().nextInt(followerIds.size())));
+      proxyIdsByTarget.put(leaderId, followerIds);
     }
   }
 }

@@ -52,7 +52,7 @@ public final class ControllerClient {
     this.network = network;
     this.controllerIds = List.copyOf(controllerIds);
     leaderId = controllerIds.get(0);
-    router = new CallRouter(loop, network, this.controllerIds);
+    router = new CallRouter(network, this.controllerIds);
     ForwardedPeer.registerHandler(network, envelope -> forwardedMessageFilter.test(envelope));
     setAnswerHandler(CallReply.class, this::handleReply);
     setAnswerHandler(CallFailure.class, this::handleFailure);
