@@ -293,6 +293,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Restored state was several times larger than the original](bug-restored-strings.md)
 - [A leader without links to some nodes or clients blocked producers](bug-partitioned-leader.md)
 - [A sequencer that could not read its input was never replaced](bug-partitioned-sequencer.md)
+- [A cycle stopped if its sequencer was cut off from two workers](bug-sequencer-without-cycle-credit.md)
 - [A call timed out although the client reached a follower](bug-call-proxy-selection.md)
 - [The leader executed a forwarded call of a revoked credential](bug-forwarded-call-revocation.md)
 - [A sequencer that was cut off from the controllers was never replaced](bug-sequencer-without-controllers.md)

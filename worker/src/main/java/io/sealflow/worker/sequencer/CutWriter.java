@@ -169,6 +169,7 @@ final class CutWriter {
         lastCutSubscription != null
             ? lastCutSubscription.hasUnreachableLog(metadata::isLive)
             : inputs.stream().anyMatch(input -> input.hasUnreachableLog(metadata::isLive));
+    hasFailed |= cycleWindow.pollUnreachableShard();
     failedInputCheckCount = hasFailed ? failedInputCheckCount + 1 : 0;
   }
 

@@ -27,25 +27,32 @@ public final class CycleCreditSender {
   }
 
   public void onBoundary() {
-    if (isEnabled && driver.getFrontier().cutOffset() > sentOffset) {
+    if (isEnabled && driver.getFrontier().cutOffset() > sentOffset && canAdvance()) {
       sendCredit();
     }
   }
 
-  /** Repeats the credit, which may have been lost or have preceded a takeover. */
+  /**
+   * Repeats the credit, which may have been lost or have preceded a takeover. The repetition also
+   * shows the sequencer that this replica is reachable.
+   */
   public void onTick() {
     if (isEnabled) {
       sendCredit();
     }
   }
 
+  private boolean canAdvance() {
+    return outputs.stream().noneMatch(OutputLog::isCycleFull);
+  }
+
   private void sendCredit() {
-    if (outputs.stream().noneMatch(OutputLog::isCycleFull)) {
+    if (canAdvance()) {
       sentOffset = driver.getFrontier().cutOffset();
-      CycleCredit credit = new CycleCredit(context.id(), sentOffset);
-      context.metadata().getNodes().stream()
-          .filter(node -> node.hasRole(NodeRole.SEQUENCER))
-          .forEach(node -> context.sendMessage(node.spec().id(), credit));
     }
+    CycleCredit credit = new CycleCredit(context.id(), sentOffset);
+    context.metadata().getNodes().stream()
+        .filter(node -> node.hasRole(NodeRole.SEQUENCER))
+        .forEach(node -> context.sendMessage(node.spec().id(), credit));
   }
 }

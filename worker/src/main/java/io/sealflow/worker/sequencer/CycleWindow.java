@@ -5,8 +5,11 @@ import static io.sealflow.protocol.id.Replication.QUORUM;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +31,7 @@ final class CycleWindow {
   private final Queue<Long> cutOffsets = new ArrayDeque<>();
 
   private final Map<Replica, Long> creditOffsets = new HashMap<>();
+  private final Set<Replica> responsiveReplicas = new HashSet<>();
 
   CycleWindow(ClusterMetadata metadata, int stage, int shardCount) {
     this.metadata = metadata;
@@ -44,10 +48,29 @@ final class CycleWindow {
   }
 
   void addCredit(int nodeId, SequencerMessages.CycleCredit credit) {
-    creditOffsets.merge(new Replica(credit.shard().shard(), nodeId), credit.cutOffset(), Math::max);
+    Replica replica = new Replica(credit.shard().shard(), nodeId);
+    responsiveReplicas.add(replica);
+    creditOffsets.merge(replica, credit.cutOffset(), Math::max);
     while (!cutOffsets.isEmpty() && isApplied(cutOffsets.element())) {
       cutOffsets.remove();
     }
+  }
+
+  /**
+   * Returns whether the window is full and, since the previous call, fewer than a quorum of some
+   * shard's replicas have sent a credit, although more of them are live.
+   */
+  boolean pollUnreachableShard() {
+    boolean isBlocked = isFull() && IntStream.range(0, shardCount).anyMatch(this::isUnreachable);
+    responsiveReplicas.clear();
+    return isBlocked;
+  }
+
+  private boolean isUnreachable(int shard) {
+    List<Integer> nodeIds = metadata.getShardNodes(stage, shard);
+    long responsiveCount =
+        nodeIds.stream().filter(id -> responsiveReplicas.contains(new Replica(shard, id))).count();
+    return responsiveCount < Math.min(QUORUM, nodeIds.stream().filter(metadata::isLive).count());
   }
 
   private boolean isApplied(long cutOffset) {
