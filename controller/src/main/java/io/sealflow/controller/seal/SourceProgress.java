@@ -6,6 +6,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
+import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -39,6 +40,9 @@ final class SourceProgress {
   private final Set<String> declaredNames;
   private int memberCount;
   private int expiredCount;
+
+  /** The key after the last proposed page, or null for the least key. */
+  private @Nullable SealKey nextPageKey;
 
   SourceProgress(int index, Source source) {
     this.index = index;
@@ -199,17 +203,33 @@ final class SourceProgress {
         : findFirstPage(closable, closure.region());
   }
 
-  /** Returns {@code closable}, or the first page of it that closes something if it is too large. */
-  private static SealMap findFirstPage(SealMap closable, SealMap closed) {
+  /**
+   * Returns {@code closable}, or the first page of it that closes something if it is too large.
+   * While a producer is expired, closed pages advance again with the wall clock, so the search
+   * starts at {@link #nextPageKey} and wraps around.
+   */
+  private SealMap findFirstPage(SealMap closable, SealMap closed) {
     SealMap region = closable.omitKnown(closed);
     if (region.getEncodedBytes() <= SealLimits.PAGE_BYTES) {
       return closable;
     }
-    SealMap.Page page = region.getPage(null, SealLimits.PAGE_BYTES);
+    SealKey firstKey = hasExpiredProducer() ? nextPageKey : null;
+    SealMap.Page page = findUnclosedPage(region, closed, firstKey);
+    if (firstKey != null && closed.covers(page.region())) {
+      page = findUnclosedPage(region, closed, null);
+    }
+    nextPageKey = page.next();
+    return page.region();
+  }
+
+  /** Returns the first page from {@code firstKey} that exceeds {@code closed}, or the last page. */
+  private static SealMap.Page findUnclosedPage(
+      SealMap region, SealMap closed, @Nullable SealKey firstKey) {
+    SealMap.Page page = region.getPage(firstKey, SealLimits.PAGE_BYTES);
     while (page.next() != null && closed.covers(page.region())) {
       page = region.getPage(page.next(), SealLimits.PAGE_BYTES);
     }
-    return page.region();
+    return page;
   }
 
   /** Returns the first time with {@code maxRowCount} rows before it, if there are twice as many. */
