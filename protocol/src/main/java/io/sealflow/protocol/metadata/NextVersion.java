@@ -43,6 +43,9 @@ public record NextVersion(Topology topology, PipelineVersion version) {
         id = sources.size();
         sources.add(source.resolveInputHistory(0));
       } else {
+        if (!current.getActive().sources().contains(id)) {
+          SourceEvolution.checkReaddedSource(sources.get(id), source);
+        }
         sources.set(id, SourceEvolution.evolveSource(sources.get(id), source));
       }
       sourceIds.add(id);

@@ -55,6 +55,23 @@ public final class SourceEvolution {
         stored.hasUnrecordedInputs());
   }
 
+  /**
+   * Checks a source that an earlier replacement has removed, which a silent session outlasts.
+   *
+   * @throws IllegalArgumentException if {@code declared} changes the seal window of {@code stored}
+   */
+  public static void checkReaddedSource(Source stored, Source declared) {
+    SealSpec previous = stored.seal();
+    SealSpec seal = declared.seal();
+    if (previous != null
+        && seal != null
+        && previous.window() != null
+        && !previous.window().equals(seal.window())) {
+      throw createError(
+          stored, "its seal changes to a window with another size, time zone or offset");
+    }
+  }
+
   private static void checkField(Source source, Field previous, Field field) {
     String subject = "its field '" + field.name() + "' ";
     if (field.type() != previous.type()) {
