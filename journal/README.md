@@ -327,6 +327,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Replicas began a skip at different equal records](bug-skip-point.md)
 - [A skip took a delivered equal record of the same step](bug-skip-within-step.md)
 - [A skip in mode SEAL took a delivered equal record of an earlier step](bug-skip-in-sealed-stage.md)
+- [A poison record that never succeeded counts as processed](bug-false-processed-record.md)
 - [A delivered record could be skipped while neither voter could report](bug-skip-without-voters.md)
 - [A callback that could not be aborted needed a second skip](bug-unabortable-second-skip.md)
 - [An outage of an input left a waiting poison record without a remedy](bug-replay-timeout-merges-frontiers.md)
