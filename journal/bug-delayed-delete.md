@@ -25,3 +25,17 @@ A gateway fetches the time of its own deletion before it answers, so the next re
 **Cost.** Two more round trips for a creation, one for a deletion, and a component of `GetSubscription`. A connection that was idle during the deletion, or an election, gets one 503 when it creates the subscription.
 
 **Test.** `DelayedRequestTest.requestThatADeletionHasOvertakenCreatesNoSubscription`.
+
+## A delayed commit advanced a recreated subscription
+
+**Case.** `delayed-commit-advances-recreated-subscription`, from an independent, model-run test of the previous fix.
+
+**Symptom.** A `PUT` of a cursor arrived after the subscription was deleted and created again. The new subscription skipped all its records.
+
+**Cause.** The gateway compared a request with the last deletion only if the subscription was absent.
+
+**Fix.** Each `PUT` with a cursor passes that check, after it has opened the subscription. A deletion after the check makes the commit conflict.
+
+**Cost.** One more round trip for each HTTP commit. A connection that was idle during the deletion, or an election, gets one 503 when it commits.
+
+**Test.** `DelayedRequestTest.commitThatADeletionHasOvertakenDoesNotAdvanceARecreatedSubscription`.

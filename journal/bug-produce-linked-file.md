@@ -17,3 +17,17 @@
 An independent, model-run test of the clients found that a hard link still doubled the records, because it has a real path of its own.
 A command now groups its files by inode and contents, and sends one link of each. Storing the others as skipped was rejected: they would count as complete even if the command then failed. Stored fingerprints are unchanged, so two links that no command names together count as two files.
 The test is `InputIdentityTest.hardLinkIsSentOnceUnlessTheRepeatedInputHasSentItTwice`.
+
+## A skipped hard link was forgotten
+
+**Case.** `produce-forgets-skipped-hard-link`, from an independent, model-run test of the previous fix.
+
+**Symptom.** After the link that a command had sent was deleted, the same command saved all records again through the other link.
+
+**Cause.** The history listed the other link neither as sent nor as skipped.
+
+**Fix.** The change that completes an input stores such links as skipped. An input that has saved nothing stores none, because its files must be sent again.
+
+**Cost.** One fingerprint for each link.
+
+**Test.** `InputIdentityTest.skippedHardLinkIsCompleteIfItsInputHasSavedLines`.

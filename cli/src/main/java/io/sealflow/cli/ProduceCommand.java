@@ -124,6 +124,8 @@ final class ProduceCommand implements Callable<Integer> {
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
         numbering.recordEndSequence(input, producer.getLastSavedSequence() + 1);
+        numbering.recordHardLinks(
+            input, selection.findLinksToSentFiles(), producer.getLastSavedSequence() + 1);
         if (sender.hasConflict() && sender.getDuplicateCount() == 0) {
           numbering.endConflictingInput(input, producer.getLastSavedSequence() + 1);
         } else {

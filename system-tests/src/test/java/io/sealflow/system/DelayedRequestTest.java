@@ -87,6 +87,21 @@ class DelayedRequestTest {
   }
 
   @Test
+  void commitThatADeletionHasOvertakenDoesNotAdvanceARecreatedSubscription() throws Exception {
+    String readPath = "/v1/sinks/events?wait_ms=30000&subscription=";
+    String commitPath = SUBSCRIPTION + "?cursor=" + successor.get(readPath + "archive").cursor();
+    assertThat(successor.send("PUT", commitPath, "").status()).isEqualTo(200);
+    assertThat(successor.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);
+    assertThat(successor.send("PUT", SUBSCRIPTION, "").status()).isEqualTo(200);
+
+    int status = delayed.send("PUT", commitPath, "").status();
+
+    assertThat(status).isEqualTo(503);
+    assertThat(successor.get(readPath + "report").body()).contains("\"id\":0");
+    assertThat(delayed.send("PUT", commitPath, "").status()).isEqualTo(200);
+  }
+
+  @Test
   void connectionThatDeletedASubscriptionCreatesItAgainForAllConnections() throws Exception {
     for (int round = 0; round < 20; round++) {
       assertThat(successor.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);

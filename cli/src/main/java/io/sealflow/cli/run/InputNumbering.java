@@ -167,6 +167,22 @@ public final class InputNumbering {
     }
   }
 
+  /**
+   * Notes {@code links} as skipped, for the change that completes {@code input}. Ignores an input
+   * that has saved nothing, because a later command sends its files again.
+   */
+  public void recordHardLinks(Input input, List<Long> links, long nextSequence) {
+    int index = findIndex(input.fingerprint(), input.firstSequence());
+    Input stored = inputs.get(index);
+    FileSet files = stored.files();
+    if (files != null && !stored.isComplete() && stored.firstSequence() < nextSequence) {
+      List<Long> skipped = Stream.concat(files.skipped().stream(), links.stream()).toList();
+      inputs.set(
+          index,
+          changeFiles(stored, new FileSet(files.sent(), skipped, files.isFromEarlierRelease())));
+    }
+  }
+
   /** Returns null unless other events have used the numbers after the input at {@code index}. */
   private @Nullable Long findEndSequence(int index, long nextSequence) {
     Input input = inputs.get(index);

@@ -100,14 +100,21 @@ public record InputSelection(
     return groupHardLinks().isEmpty() ? "were sent before" : "were sent before or are named twice";
   }
 
+  /** Returns the fingerprints of the skipped hard links whose file this selection sends. */
+  public List<Long> findLinksToSentFiles() {
+    return groupHardLinks().stream()
+        .filter(links -> !skipped.containsAll(links))
+        .flatMap(Set::stream)
+        .filter(skipped::contains)
+        .toList();
+  }
+
   /** Returns null for a stream, and for more files than a history holds. */
   public @Nullable FileSet getFileSet() {
     List<Long> sent = filterFiles(file -> !skipped.contains(file));
     // A stored skip means that the file is complete, which a link to a sent file is not yet.
     Set<Long> complete = new HashSet<>(skipped);
-    groupHardLinks().stream()
-        .filter(links -> !skipped.containsAll(links))
-        .forEach(complete::removeAll);
+    findLinksToSentFiles().forEach(complete::remove);
     return fingerprints == null || paths.size() > MAX_FILE_COUNT
         ? null
         : new FileSet(

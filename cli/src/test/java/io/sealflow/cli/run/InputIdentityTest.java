@@ -3,13 +3,17 @@ package io.sealflow.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +68,28 @@ class InputIdentityTest {
     assertThat(links.skipSentFiles(sentTwice, null).getSentPaths()).containsExactly(file, link);
     assertThat(all.skipSentFiles(sentTwice, 0L).getSentPaths()).containsExactly(file, link, copy);
     assertThat(all.skipSentFiles(sentLink, null).getSentPaths()).containsExactly(copy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,0"})
+  void skippedHardLinkIsCompleteIfItsInputHasSavedLines(long savedCount, int expectedSentCount)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "id\n1\n");
+    Path link = Files.createLink(directory.resolve("b.csv"), file);
+    InputSelection selection =
+        InputSelection.selectAll(List.of(file, link)).skipSentFiles(List.of(), null);
+    var history = new AtomicReference<>(new InputHistory(0, List.of(), false));
+    InputNumbering numbering = new InputNumbering(history.get(), 0, history::set);
+    Attempt attempt = new Attempt(0, SealMap.EMPTY, null);
+    Input input =
+        numbering.beginInput(selection.getFingerprint(), selection.getFileSet(), 0, 0, attempt);
+
+    numbering.recordHardLinks(input, selection.findLinksToSentFiles(), savedCount);
+    numbering.completeInput(input);
+
+    List<Input> inputs = new InputNumbering(history.get(), savedCount, history::set).getInputs();
+    assertThat(InputSelection.selectAll(List.of(link)).skipSentFiles(inputs, null).getSentPaths())
+        .hasSize(expectedSentCount);
   }
 
   private static List<Input> createHistory(InputSelection selection, boolean isComplete) {

@@ -167,6 +167,10 @@ final class SinkEndpoints {
 
   void commitSubscription(Request request, String sink, String name) throws IOException {
     try (SinkConsumer consumer = openConsumer(request, sink, name)) {
+      if (request.getParameter("cursor") != null) {
+        // This follows the opening, so that a later deletion makes the commit conflict.
+        subscriptions.checkSentAfterDeletion(request, sink, name);
+      }
       request.checkCredential();
       try {
         consumer.commit(consumer.getCursor()).join();

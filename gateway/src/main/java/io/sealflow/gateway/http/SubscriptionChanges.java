@@ -72,6 +72,11 @@ final class SubscriptionChanges {
         .join();
   }
 
+  /** Throws status 503 unless {@code request} was sent after the last deletion of {@code name}. */
+  void checkSentAfterDeletion(Request request, String sink, String name) {
+    fetchDeletionToken(request, sink, name);
+  }
+
   private long fetchDeletionToken(Request request, String sink, String name) {
     LastDeletion deletion = client.getAdminClient().getLastDeletion(sink, name).join();
     if (!request.isSentAfter(recordDeletion(deletion))) {
