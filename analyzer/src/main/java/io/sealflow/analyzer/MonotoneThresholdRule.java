@@ -53,7 +53,7 @@ final class MonotoneThresholdRule {
     if (!isReachedInEveryOrder(threshold.when())) {
       return Optional.of(describeViolation());
     }
-    return Expressions.hasCheckedFloatSum(threshold.when(), threshold.rules())
+    return threshold.rules().hasCheckedFloatSum(threshold.when())
             || canFailInSomeOrders(threshold.when(), true)
         ? Optional.of(
             "`when` can fail, as by an overflow of fields without `min` and `max`, and which records fail depends on their order")

@@ -1,5 +1,8 @@
 package io.sealflow.model;
 
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expressions;
+
 /**
  * The version of the rules by which a pipeline is loaded, analyzed and planned. Replicas must
  * reproduce a deployment's committed output, so a deployment keeps the rules of its release until
@@ -16,5 +19,13 @@ public enum RuleVersion {
 
   public boolean isAtLeast(RuleVersion other) {
     return compareTo(other) >= 0;
+  }
+
+  /**
+   * Returns whether {@code expression} has a float64 sum whose overflow fails under these rules.
+   */
+  public boolean hasCheckedFloatSum(Expression expression) {
+    return isAtLeast(V3)
+        && Expressions.getAggregates(expression).stream().anyMatch(Expressions::isFloatSum);
   }
 }

@@ -1,7 +1,6 @@
 package io.sealflow.model.expression;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Case;
 import io.sealflow.model.expression.Expression.Coalesce;
@@ -206,13 +205,5 @@ public final class Expressions {
             || aggregate.function() == AggregateFunction.AVG)
         && argument != null
         && argument.type() == FieldType.FLOAT64;
-  }
-
-  /**
-   * Returns whether {@code expression} has a float64 sum whose overflow fails under {@code rules}.
-   */
-  public static boolean hasCheckedFloatSum(Expression expression, RuleVersion rules) {
-    return rules.isAtLeast(RuleVersion.V3)
-        && getAggregates(expression).stream().anyMatch(Expressions::isFloatSum);
   }
 }

@@ -150,8 +150,7 @@ public final class AggregateFactories {
 
   /** Returns whether {@code expression} can fail where its value may have 128 bits. */
   static boolean canEvaluationFail(Expression expression, RuleVersion rules) {
-    return ExpressionProperties.canFail(expression)
-        || Expressions.hasCheckedFloatSum(expression, rules);
+    return ExpressionProperties.canFail(expression) || rules.hasCheckedFloatSum(expression);
   }
 
   static boolean canEmissionFail(List<Expression> expressions, RuleVersion rules) {

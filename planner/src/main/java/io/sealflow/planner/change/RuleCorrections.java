@@ -47,9 +47,7 @@ public final class RuleCorrections {
     return getTasks(plan)
         .flatMap(task -> StateComparison.getResults(task.component()).stream())
         .anyMatch(
-            result ->
-                Expressions.hasCheckedFloatSum(
-                    result.expression(), plan.graph().getPipeline().rules()));
+            result -> plan.graph().getPipeline().rules().hasCheckedFloatSum(result.expression()));
   }
 
   private static boolean roundsSealsToWindows(Plan plan) {
