@@ -99,6 +99,9 @@ The [known issues](../README.md#known-issues) are those that are open.
 
 - [A session rounds seals by the window of its opening](bug-stale-seal-window.md)
 - [One call exceeds the limit of window state](bug-folded-lanes-overshoot.md)
+- [A burst without spill space exhausted the heap](bug-burst-without-spill-space.md)
+- [A confirmation exceeded the frame limit and ended a node](bug-oversized-confirmation.md)
+- [A shard stayed stopped after a temporarily full disk](bug-stop-after-full-disk.md)
 - [Abandoned requests took all permits of a gateway](bug-abandoned-requests.md)
 - [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
 - [`explain` reported a time as closed while its sliding windows were open](bug-explain-sliding-window.md)

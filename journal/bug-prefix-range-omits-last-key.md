@@ -11,3 +11,5 @@
 **Cost.** 8 bytes in the bound for each missing field.
 
 **Test.** `SealMapTest.upperBoundOfAPrefixIncludesExactlyItsKeys`.
+
+**Still open.** An independent, model-run test of this fix found that `AdminClient.sealSource` takes a `SealMap`, whose bounds nothing extends. It also found that a producer's range from `("x")` to `("x")` throws. No fix was tried. `admin-prefix-range-omits-last-key` is expected to fail.
