@@ -1,6 +1,7 @@
 package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -79,6 +80,7 @@ public final class MemoryBudget {
 
   private final long limitBytes;
   private final LongSupplier spillSpaceBytes;
+  private final MemoryPool statePool;
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
   private long unspillableBytes;
@@ -105,6 +107,12 @@ public final class MemoryBudget {
   public MemoryBudget(long limitBytes, LongSupplier spillSpaceBytes) {
     this.limitBytes = limitBytes;
     this.spillSpaceBytes = spillSpaceBytes;
+    statePool = new MemoryPool(limitBytes);
+  }
+
+  /** Returns the pool of the state that engines cache, and of its filters and indexes. */
+  public MemoryPool getStatePool() {
+    return statePool;
   }
 
   public void register(Spillable buffer) {
