@@ -2,6 +2,7 @@ package io.sealflow.controller.leader;
 
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogRequests.JoinSource;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.wire.Principal;
 import java.util.function.Consumer;
@@ -15,12 +16,7 @@ public interface ProducerAdmission {
    *
    * @throws ControlException if the source is unknown or the name is invalid
    */
-  void admitProducer(
-      String source,
-      String producer,
-      boolean hasSessionTimeout,
-      boolean isProxied,
-      Consumer<ProducerRecord> onMember);
+  void admitProducer(JoinSource join, Consumer<ProducerRecord> onMember);
 
   /** Throws a {@link ControlException} if {@code producer} is no member or is being removed. */
   void requireMembership(String source, String producer);

@@ -187,10 +187,7 @@ public final class LogCoordinator implements LogCloser {
       admission.requireMembership(request.source(), request.producer());
     }
     admission.admitProducer(
-        request.source(),
-        request.producer(),
-        request.hasSessionTimeout(),
-        request.isProxied(),
+        request,
         producer -> {
           if (!request.isContinuation()) {
             lastOpeningNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());

@@ -13,6 +13,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.ProducerRequests.RemoveObsoleteProducers;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.LogRequests.JoinSource;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
@@ -90,7 +91,12 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
-  public void admitProducer(
+  public void admitProducer(JoinSource join, Consumer<ProducerRecord> onMember) {
+    admitProducer(
+        join.source(), join.producer(), join.hasSessionTimeout(), join.isProxied(), onMember);
+  }
+
+  private void admitProducer(
       String source,
       String producer,
       boolean hasSessionTimeout,
