@@ -81,6 +81,52 @@ final class Input {
     return this;
   }
 
+  /** Adds {@code count} events of the source {@code events}, with the amounts 0 to 6. */
+  Input addEvents(int count, int accountCount) {
+    for (int index = 0; index < count; index++, eventId++) {
+      addEvent(eventId, eventId % accountCount, eventId / accountCount % 7);
+    }
+    return this;
+  }
+
+  /** Adds refunds of earlier events, and large amounts at the times of those. */
+  Input addEventsOfOpenWindows(int count) {
+    for (int index = 0; index < count; index++) {
+      long id = random.nextLong(eventId);
+      addCall("send", "refunds", "only", id, getEventTime(id));
+      addEvent(id, random.nextInt(1_000), 100);
+    }
+    return this;
+  }
+
+  Input addPoisonRecord() {
+    addEvent(eventId++, 3, -1);
+    return addEventSeal();
+  }
+
+  Input addSkips(long count) {
+    addCall("skip_records", "", "", count);
+    return this;
+  }
+
+  Input addEventSeal() {
+    addCall("seal", "events", "only", getEventTime(eventId));
+    return this;
+  }
+
+  Input addEnd(String source) {
+    addCall("seal_all", source, "only");
+    return this;
+  }
+
+  private void addEvent(long id, long accountId, long amount) {
+    addCall("send", "events", "only", id, getEventTime(id), accountId, amount);
+  }
+
+  private static long getEventTime(long id) {
+    return START_MILLIS + 10 * id;
+  }
+
   private void addPayment(long time) {
     long merchant = drawMerchant();
     long amount = random.nextLong(-3_000, 10_000);

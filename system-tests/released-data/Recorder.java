@@ -15,14 +15,15 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Records a stopped cluster, a crashed one, and two that crashed during a replacement. The expected
- * results come from an uninterrupted run of the same release.
+ * Records the data directories of one cluster. The expected results come from an uninterrupted run
+ * of the same release.
  */
 final class Recorder {
   /** Nodes may dial a stored address until its node registers again, so no test listens here. */
@@ -31,81 +32,74 @@ final class Recorder {
   private static final int ZONE_COUNT = 3;
   private static final int RAFT_SNAPSHOT_ENTRY_COUNT = 4_096;
   private static final long CHECKPOINT_WAIT_MILLIS = 8_000;
-  private static final Map<String, String> SETTINGS = Map.of("memory", "256MiB");
 
-  private final Input input = new Input();
-  private final List<Input.Call> checkpointedCalls =
-      input.addLimits().addMinutes(50).addLimits().addReadings(90_000).addMinutes(45).takeCalls();
-  private final List<Input.Call> processedCalls = input.addReadings(900).addMinutes(45).takeCalls();
-  private final List<Input.Call> savedCalls = input.addReadings(900).addMinutes(12).takeCalls();
-  private final List<Input.Call> remainingCalls =
-      input.addMinutes(9).addLimits().addReadings(900).addMinutes(30).addFinalSeals().takeCalls();
+  /** The state in which the recorded cluster ends. */
+  private enum Kind {
+    STOPPED,
+    CRASHED,
+    SWITCHING,
+    ACTIVATED,
+    SPILLED,
+    POISONED
+  }
+
   private final Map<String, List<String>> expectedRecords = new TreeMap<>();
-  private final Path pipelineFile;
+  private final Kind kind;
+  private final Scenario scenario;
   private final Path jar;
   private final Path outputDirectory;
 
-  private Recorder(Path pipelineFile, Path jar, Path outputDirectory) {
-    this.pipelineFile = pipelineFile;
+  private Recorder(Kind kind, Path jar, Path outputDirectory) {
+    this.kind = kind;
     this.jar = jar;
     this.outputDirectory = outputDirectory;
+    scenario =
+        switch (kind) {
+          case SPILLED -> Scenario.createWithSpilledWindows();
+          case POISONED -> Scenario.createWithPoisonRecords();
+          default -> Scenario.createWithAllStageModes();
+        };
   }
 
-  /** Takes the pipeline file, the jar of its components, and the output directory. */
+  /** Takes the fixture's name, the jar of the components, and the output directory. */
   public static void main(String[] arguments) throws Exception {
-    Recorder recorder =
-        new Recorder(Path.of(arguments[0]), Path.of(arguments[1]), Path.of(arguments[2]));
+    Kind kind = Kind.valueOf(arguments[0].toUpperCase(Locale.ROOT));
+    Recorder recorder = new Recorder(kind, Path.of(arguments[1]), Path.of(arguments[2]));
     recorder.runUninterrupted();
-    recorder.recordCluster("stopped", 2, false, null);
-    recorder.recordCluster("crashed", 3, true, null);
-    recorder.recordCluster("switching", 3, true, Phase.CHECKPOINTING);
-    recorder.recordCluster("activated", 3, true, Phase.ACTIVATED);
+    recorder.recordCluster(arguments[0]);
   }
 
   private void runUninterrupted() throws Exception {
     try (LocalCluster cluster = startCluster("uninterrupted", true);
         Session session = new Session(cluster, createBundle(1))) {
-      Stream.of(checkpointedCalls, processedCalls, savedCalls, remainingCalls)
-          .forEach(session::sendCalls);
+      session.sendCalls(scenario.checkpointedCalls());
+      session.sendCalls(scenario.processedCalls());
+      session.sendCalls(scenario.savedCalls());
+      session.sendCalls(scenario.remainingCalls());
       session.readAllOutput();
       session.deliveries.forEach((sink, records) -> expectedRecords.put(sink, getTexts(records)));
     }
   }
 
-  /** Unless {@code crashPhase} is null, the crash interrupts a replacement in that phase. */
-  private void recordCluster(String name, int shardCount, boolean crashes, Phase crashPhase)
-      throws Exception {
+  private void recordCluster(String name) throws Exception {
     Path directory = outputDirectory.resolve(name);
-    try (LocalCluster cluster = startCluster(name, !crashes);
-        Session session = new Session(cluster, createBundle(shardCount))) {
-      session.sendCalls(checkpointedCalls);
+    try (LocalCluster cluster = startCluster(name, kind == Kind.STOPPED);
+        Session session = new Session(cluster, createBundle(kind == Kind.STOPPED ? 2 : 3))) {
+      session.sendCalls(scenario.checkpointedCalls());
       session.readAllOutput();
       Map<String, Integer> committedCounts = session.commitSubscriptions();
-      if (!crashes) {
+      if (kind == Kind.STOPPED) {
         session.repeatCommit(RAFT_SNAPSHOT_ENTRY_COUNT);
       }
       Thread.sleep(CHECKPOINT_WAIT_MILLIS);
       Map<Path, byte[]> manifests = readManifests(directory);
-      session.sendCalls(processedCalls);
+      session.sendCalls(scenario.processedCalls());
       session.readAllOutput();
-      if (crashPhase != null) {
-        session.sendCalls(savedCalls);
-        session.replaceUntilPhase(createBundle(shardCount - 1), crashPhase);
-        cluster.getNodes().parallelStream().forEach(node -> cluster.kill(node.id()));
-        if (!manifests.keySet().containsAll(readManifests(directory).keySet())) {
-          throw new IllegalStateException("a new shard checkpointed before the crash; run again");
-        }
-      } else if (crashes) {
+      if (kind == Kind.CRASHED || kind == Kind.SPILLED) {
         cluster.getNodes(NodeRole.WORKER).forEach(node -> cluster.pause(node.id()));
-        session.sendCalls(savedCalls);
-        cluster.getNodes().forEach(node -> cluster.kill(node.id()));
-        requireUnchanged(manifests);
-      } else {
-        session.sendCalls(savedCalls);
-        session.readAllOutput();
-        Thread.sleep(CHECKPOINT_WAIT_MILLIS);
-        cluster.close();
       }
+      session.sendCalls(scenario.savedCalls());
+      endCluster(cluster, session, directory, manifests);
       Map<String, Object> sinks = new TreeMap<>();
       session.deliveries.forEach(
           (sink, records) -> sinks.put(sink, describeSink(sink, records, committedCounts.get(sink))));
@@ -113,9 +107,56 @@ final class Recorder {
           Map.of(
               "subscription", Session.SUBSCRIPTION,
               "lastSequences", session.lastSequences,
-              "remainingCalls", remainingCalls,
+              "remainingCalls", scenario.remainingCalls(),
               "sinks", sinks);
       new ObjectMapper().writeValue(directory.resolve("fixture.json").toFile(), fixture);
+    }
+  }
+
+  private void endCluster(
+      LocalCluster cluster, Session session, Path directory, Map<Path, byte[]> manifests)
+      throws Exception {
+    switch (kind) {
+      case STOPPED -> {
+        session.readAllOutput();
+        Thread.sleep(CHECKPOINT_WAIT_MILLIS);
+        cluster.close();
+      }
+      case CRASHED -> {
+        killNodes(cluster);
+        requireOutputAfterCheckpoints(manifests);
+      }
+      case SWITCHING, ACTIVATED -> {
+        session.replaceUntilPhase(
+            createBundle(2), kind == Kind.SWITCHING ? Phase.CHECKPOINTING : Phase.ACTIVATED);
+        killNodes(cluster);
+        if (!manifests.keySet().containsAll(readManifests(directory).keySet())) {
+          throw new IllegalStateException("a new shard checkpointed before the crash; run again");
+        }
+      }
+      case SPILLED -> {
+        killNodes(cluster);
+        requireSpilledWindows(directory);
+      }
+      case POISONED -> {
+        session.waitForPoisonRecords(Scenario.STOPPED_SHARD_COUNT);
+        killNodes(cluster);
+      }
+    }
+  }
+
+  private static void killNodes(LocalCluster cluster) {
+    cluster.getNodes().parallelStream().forEach(node -> cluster.kill(node.id()));
+  }
+
+  private static void requireSpilledWindows(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      if (paths.noneMatch(
+          path ->
+              path.getFileName().toString().startsWith("scratch-")
+                  && Files.exists(path.resolveSibling("manifest")))) {
+        throw new IllegalStateException("no shard with a checkpoint has spilled a window");
+      }
     }
   }
 
@@ -146,7 +187,7 @@ final class Recorder {
   }
 
   private Bundle createBundle(int shardCount) throws IOException {
-    return Bundles.load(pipelineFile, List.of(jar), Map.of("shards", "" + shardCount));
+    return Bundles.load(scenario.pipelineFile(), List.of(jar), Map.of("shards", "" + shardCount));
   }
 
   private LocalCluster startCluster(String name, boolean sharesWorkerNodes) throws IOException {
@@ -165,7 +206,7 @@ final class Recorder {
       nodes.add(new NodeSpec(id, "node-" + id, zone, HOST, ports.next(), ports.next(), roles));
     }
     Path file = Files.createDirectories(outputDirectory.resolve(name)).resolve("cluster.yaml");
-    new ClusterFile(file, nodes, SETTINGS).write();
+    new ClusterFile(file, nodes, Map.of("memory", scenario.memory())).write();
     return LocalCluster.start(file);
   }
 
@@ -179,12 +220,18 @@ final class Recorder {
     return manifests;
   }
 
-  /** A busy machine can delay the crash until replicas have checkpointed their last output. */
-  private static void requireUnchanged(Map<Path, byte[]> manifests) throws IOException {
+  /** A replica checkpoints a second after its input has stopped, which can precede the crash. */
+  private static void requireOutputAfterCheckpoints(Map<Path, byte[]> manifests)
+      throws IOException {
+    int changedCount = 0;
     for (Map.Entry<Path, byte[]> manifest : manifests.entrySet()) {
       if (!Arrays.equals(Files.readAllBytes(manifest.getKey()), manifest.getValue())) {
-        throw new IllegalStateException(manifest.getKey() + " changed before the crash; run again");
+        changedCount++;
       }
+    }
+    System.out.printf("%d of %d manifests changed%n", changedCount, manifests.size());
+    if (changedCount > manifests.size() / 3) {
+      throw new IllegalStateException("too many replicas checkpointed before the crash; run again");
     }
   }
 

@@ -20,11 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /** The clients of one cluster: all producers, and a consumer with a subscription for each sink. */
 final class Session implements AutoCloseable {
   static final String SUBSCRIPTION = "recorded";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern RECORD_ID = Pattern.compile("skip-record (\\p{XDigit}+)");
 
   /** A delivered record, and the cursor after it. */
   record Delivery(String record, String cursor) {}
@@ -59,10 +61,17 @@ final class Session implements AutoCloseable {
   }
 
   /** Returns when all calls are acknowledged. */
-  void sendCalls(List<Input.Call> calls) {
+  void sendCalls(List<Input.Call> calls) throws InterruptedException {
     for (Input.Call call : calls) {
       if (call.equals(Input.Call.DRAIN)) {
         waitUntilDrained();
+        continue;
+      }
+      if (call.action().equals("skip_records")) {
+        for (String id : waitForPoisonRecords((Long) call.values().getFirst())) {
+          client.getAdminClient().skipRecord(id).join();
+        }
+        waitForPoisonRecords(0);
         continue;
       }
       String key = call.source() + "/" + call.producer();
@@ -81,6 +90,21 @@ final class Session implements AutoCloseable {
           });
     }
     waitForOutcomes();
+  }
+
+  /** Returns the ids of the poison records, once all replicas of that many shards report one. */
+  List<String> waitForPoisonRecords(long shardCount) throws InterruptedException {
+    while (true) {
+      List<String> ids =
+          client.getAdminClient().getStatus().join().alarms().stream()
+              .flatMap(alarm -> RECORD_ID.matcher(alarm.message()).results())
+              .map(match -> match.group(1))
+              .toList();
+      if (ids.size() == 3 * shardCount) {
+        return ids.stream().distinct().toList();
+      }
+      Thread.sleep(100);
+    }
   }
 
   void readAllOutput() throws InterruptedException {

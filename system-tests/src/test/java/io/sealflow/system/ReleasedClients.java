@@ -23,15 +23,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import io.sealflow.client.AdminClient;
 
 /** Continues the producers and consumers of a {@link ReleasedCluster}. */
 final class ReleasedClients {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern RECORD_ID = Pattern.compile("skip-record (\\p{XDigit}+)");
 
   private ReleasedClients() {}
 
   /** Sends the rest of the input, and checks every sink, cursor and replica. */
-  static void finishAndCheck(SealflowClient client, Fixture fixture) throws InterruptedException {
+  static void finishAndCheck(SealflowClient client, Fixture fixture) throws Exception {
     sendCalls(client, openProducers(client, fixture), fixture.remainingCalls());
     List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join();
     checkSinks(client, fixture, ends);
@@ -55,18 +58,35 @@ final class ReleasedClients {
   }
 
   private static void sendCalls(
-      SealflowClient client, Map<String, Producer> producers, List<Call> calls) {
+      SealflowClient client, Map<String, Producer> producers, List<Call> calls) throws Exception {
     List<CompletableFuture<?>> outcomes = new ArrayList<>();
     for (Call call : calls) {
       if (call.action().equals("drain")) {
         outcomes.forEach(CompletableFuture::join);
         client.getAdminClient().waitUntilDrained(TIMEOUT).join();
+      } else if (call.action().equals("skip_records")) {
+        skipPoisonRecords(client.getAdminClient(), getNumber(call, 0));
       } else {
         outcomes.add(
             sendCall(requireNonNull(producers.get(call.source() + "/" + call.producer())), call));
       }
     }
     outcomes.forEach(CompletableFuture::join);
+  }
+
+  private static void skipPoisonRecords(AdminClient admin, long stoppedShardCount) throws Exception {
+    Conditions.waitUntil(
+        "all replicas report their poison record",
+        () -> getPoisonRecordIds(admin).size() == 3 * stoppedShardCount);
+    getPoisonRecordIds(admin).stream().distinct().forEach(id -> admin.skipRecord(id).join());
+    Conditions.waitUntil("all replicas have resumed", () -> getPoisonRecordIds(admin).isEmpty());
+  }
+
+  private static List<String> getPoisonRecordIds(AdminClient admin) {
+    return admin.getStatus().join().alarms().stream()
+        .flatMap(alarm -> RECORD_ID.matcher(alarm.message()).results())
+        .map(match -> match.group(1))
+        .toList();
   }
 
   private static CompletableFuture<?> sendCall(Producer producer, Call call) {

@@ -29,7 +29,12 @@ final class ReleasedDataTest {
         "b34eadf1/stopped.zip",
         "b34eadf1/crashed.zip",
         "b34eadf1/switching.zip",
-        "b34eadf1/activated.zip"
+        "b34eadf1/activated.zip",
+        "25aab069/stopped.zip",
+        "25aab069/switching.zip",
+        "25aab069/activated.zip",
+        "25aab069/spilled.zip",
+        "25aab069/poisoned.zip"
       })
   void continuesWithEveryRecordAndCursor(String archive) throws Exception {
     ReleasedCluster released =
