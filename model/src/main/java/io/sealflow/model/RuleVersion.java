@@ -13,9 +13,11 @@ public enum RuleVersion {
   V1,
   /** The rules of release b34eadf1. */
   V2,
-  V3;
+  /** The rules of release 25aab069. */
+  V3,
+  V4;
 
-  public static final RuleVersion CURRENT = V3;
+  public static final RuleVersion CURRENT = V4;
 
   public boolean isAtLeast(RuleVersion other) {
     return compareTo(other) >= 0;

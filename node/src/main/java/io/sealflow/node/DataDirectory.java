@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
-  static final int FORMAT_VERSION = 5;
+  static final int FORMAT_VERSION = 6;
 
   /** That of release c5113af, which would misread later files and ignore revocations. */
   private static final int RELEASED_FORMAT_VERSION = 3;

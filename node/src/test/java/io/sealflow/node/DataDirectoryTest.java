@@ -15,8 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
-  private static final String CHECKSUM_LINE = "checksum=1f36da6a\n";
-  private static final String IDENTITY = "format=5\ncluster=abc\nnode=1\n" + CHECKSUM_LINE;
+  private static final String CHECKSUM_LINE = "checksum=08285c5d\n";
+  private static final String IDENTITY = "format=6\ncluster=abc\nnode=1\n" + CHECKSUM_LINE;
 
   @TempDir Path directory;
 
@@ -42,10 +42,14 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3", "4"})
-  void releasedDirectoryGetsAVersionThatItsReleaseRefuses(int format) throws IOException {
-    Files.writeString(
-        directory.resolve("identity"), "format=" + format + "\ncluster=abc\nnode=1\n");
+  @ValueSource(
+      strings = {
+        "format=3\ncluster=abc\nnode=1\n",
+        "format=4\ncluster=abc\nnode=1\n",
+        "format=5\ncluster=abc\nnode=1\nchecksum=1f36da6a\n"
+      })
+  void releasedDirectoryGetsAVersionThatItsReleaseRefuses(String identity) throws IOException {
+    Files.writeString(directory.resolve("identity"), identity);
 
     new DataDirectory(directory).claim("abc", 1);
 
@@ -57,15 +61,15 @@ class DataDirectoryTest {
       strings = {
         "",
         "\0\0\0",
-        "xormat=5\ncluster=abc\nnode=1\n",
+        "xormat=6\ncluster=abc\nnode=1\n",
         "format=1\ncluster=abc\nnode=1\n",
-        "format=5\ncluster=abb\nnode=1\n",
-        "format=5\ncluster=abc\nnode=3\n",
-        "format=5\ncluster=aéc\nnode=1\n",
-        "format=7\ncluster=abc\nnode=1\n" + CHECKSUM_LINE,
-        "format=6\ncluster=xyz\nnode=2\n" + CHECKSUM_LINE,
-        "format=5\ncluster=abc\nnode=1\nchecksum=00000000\n",
-        "format=5\nclu"
+        "format=6\ncluster=abb\nnode=1\n",
+        "format=6\ncluster=abc\nnode=3\n",
+        "format=6\ncluster=aéc\nnode=1\n",
+        "format=8\ncluster=abc\nnode=1\n" + CHECKSUM_LINE,
+        "format=7\ncluster=xyz\nnode=2\n" + CHECKSUM_LINE,
+        "format=6\ncluster=abc\nnode=1\nchecksum=00000000\n",
+        "format=6\nclu"
       })
   void repairsADamagedIdentityOfItsOwn(String damaged) throws IOException {
     Files.createFile(directory.resolve("owner-abc-1"));
@@ -79,7 +83,7 @@ class DataDirectoryTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "format=7\ncluster=abc\nnode=1\n",
+        "format=8\ncluster=abc\nnode=1\n",
         "format=x\ncluster=abc\nnode=1\n",
         "xormat=3\ncluster=abc\nnode=1\n",
         "format=4\ncluster=abb\nnode=1\n",
@@ -95,16 +99,16 @@ class DataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "journal, format=6;cluster=abc;node=1;checksum=08285c5d;",
-    "owner-abc-1, format=6;cluster=abc;node=1;checksum=08285c5d;",
-    "owner-abc-1, format=5;cluster=abc;node=2;checksum=2bd172f3;",
+    "journal, format=7;cluster=abc;node=1;checksum=052221b0;",
+    "owner-abc-1, format=7;cluster=abc;node=1;checksum=052221b0;",
+    "owner-abc-1, format=6;cluster=abc;node=2;checksum=3ccff4c4;",
     "journal, format=4;cluster=abc;node=x;",
-    "journal, xormat=6;cluster=abc;node=1;",
+    "journal, xormat=7;cluster=abc;node=1;",
     "owner-def-1, damaged",
     "owner-abc-2, damaged",
     "journal, damaged",
-    "owner-abc-2, format=5;cluster=abc;node=1;",
-    "owner-abc-1, format=6;cluster=abc;node=1;",
+    "owner-abc-2, format=6;cluster=abc;node=1;",
+    "owner-abc-1, format=7;cluster=abc;node=1;",
     "owner-abc-1, format=4;cluster=abc;node=2;"
   })
   void refusesAnIdentityThatMayBeForeignUnchanged(String otherFileName, String lines)

@@ -3,6 +3,7 @@ package io.sealflow.system;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.Producer;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import io.sealflow.client.AdminClient;
 
 /** Continues the producers and consumers of a {@link ReleasedCluster}. */
 final class ReleasedClients {
@@ -74,7 +74,8 @@ final class ReleasedClients {
     outcomes.forEach(CompletableFuture::join);
   }
 
-  private static void skipPoisonRecords(AdminClient admin, long stoppedShardCount) throws Exception {
+  private static void skipPoisonRecords(AdminClient admin, long stoppedShardCount)
+      throws Exception {
     Conditions.waitUntil(
         "all replicas report their poison record",
         () -> getPoisonRecordIds(admin).size() == 3 * stoppedShardCount);

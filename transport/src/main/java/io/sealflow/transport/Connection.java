@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Covers the frames and the layout of every message. */
-  static final int WIRE_VERSION = 7;
+  static final int WIRE_VERSION = 8;
 
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
   private static final RecordCodec<Hello> HELLO_CODEC = RecordCodec.of(Hello.class);

@@ -16,7 +16,7 @@ import java.util.List;
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
   /** The first byte of every command and snapshot. */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
 
   /** The version before any component had a {@link SinceRevision}. */
   private static final int FIRST_REVISION_VERSION = 3;

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotFormat {
   /** Covers the snapshot and the spill files that it refers to. */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** The first version with named sections. */
   private static final int MIN_VERSION = 3;

@@ -24,7 +24,7 @@ final class JournalFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(JournalFile.class);
   private static final int MIN_LIST_CAPACITY = 64;
   private static final int MAGIC = 0x53464a4c;
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** Its records are valid in the present version, which has more types of entries. */
   private static final int MIN_FORMAT_VERSION = 2;

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int MIN_FORMAT_VERSION = 3;
 
   /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of MIN_FORMAT_VERSION. */
