@@ -20,6 +20,10 @@ public record Field(
     return new Field(newName, type, optional, min, max);
   }
 
+  public Field withType(FieldType newType) {
+    return new Field(name, newType, optional, min, max);
+  }
+
   public Field withOptional(boolean newOptional) {
     return new Field(name, type, newOptional, min, max);
   }

@@ -14,8 +14,19 @@ public interface Output {
 
   OutputField getField(String name);
 
-  /** Sets an int64, or a timestamp in epoch milliseconds. */
+  /**
+   * Sets an int64, or a timestamp in epoch milliseconds. A preserved timestamp that is set to its
+   * own millisecond keeps its microseconds.
+   */
   Output setLong(OutputField field, long value);
+
+  /**
+   * Sets a timestamp in epoch microseconds. A fraction of a millisecond needs {@code precision:
+   * us}.
+   */
+  default Output setMicros(OutputField field, long epochMicros) {
+    return setLong(field, Math.floorDiv(epochMicros, 1000));
+  }
 
   Output setDouble(OutputField field, double value);
 

@@ -4,8 +4,13 @@ package io.sealflow.api;
 public interface Values {
   boolean isNull(InputField field);
 
-  /** Returns an int64, or a timestamp in epoch milliseconds. */
+  /** Returns an int64, or a timestamp in epoch milliseconds, rounded down. */
   long getLong(InputField field);
+
+  /** Returns a timestamp in epoch microseconds. */
+  default long getMicros(InputField field) {
+    return Math.multiplyExact(getLong(field), 1000);
+  }
 
   double getDouble(InputField field);
 

@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BufferedProducer implements Producer {
   private final EventLoop loop;
   private final Source source;
+  private final Schema schema;
   private final ProducerSession session;
   private final RequestBuffer buffer;
   private final Duration timeout;
@@ -31,12 +33,13 @@ final class BufferedProducer implements Producer {
     this.source = source;
     this.session = session;
     this.timeout = timeout;
+    schema = Timestamps.roundToMillis(source.schema());
     buffer = session.getBuffer();
   }
 
   @Override
   public Schema getSchema() {
-    return source.schema();
+    return schema;
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.sealflow.client;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.topology.Source;
 import java.time.Instant;
@@ -70,32 +72,37 @@ final class EventShapes {
     return getMaxRowBytes(schema, characterCount);
   }
 
-  /** Returns {@code values} with each timestamp, an Instant or a number, in epoch milliseconds. */
+  /**
+   * Returns {@code values} with each timestamp, an Instant or a number, as by {@link
+   * Timestamps#toObject}.
+   */
   static List<? extends @Nullable Object> convertTimestamps(
       Source source, List<? extends @Nullable Object> values) {
     List<@Nullable Object> converted = null;
     for (int index = 0; index < values.size(); index++) {
       Object value =
-          source.schema().getField(index).type() == FieldType.TIMESTAMP ? values.get(index) : null;
+          source.schema().getField(index).type().isTimestamp() ? values.get(index) : null;
       if (value != null) {
-        long millis = convertToMillis(source, index, value);
-        if (!(value instanceof Long number && number == millis)) {
+        Object time = convertTimestamp(source, index, value);
+        if (!time.equals(value)) {
           converted = converted == null ? new ArrayList<>(values) : converted;
-          converted.set(index, millis);
+          converted.set(index, time);
         }
       }
     }
     return converted == null ? values : converted;
   }
 
-  private static long convertToMillis(Source source, int fieldIndex, Object timestamp) {
-    if (timestamp instanceof Instant time) {
-      return time.toEpochMilli();
-    }
+  private static Object convertTimestamp(Source source, int fieldIndex, Object timestamp) {
+    FieldType type = source.schema().getField(fieldIndex).type();
     try {
-      return source
-          .getTimestampFormat(fieldIndex)
-          .convertToMillis(((Number) timestamp).longValue());
+      return Timestamps.toObject(
+          type,
+          timestamp instanceof Instant time
+              ? Timestamps.fromInstant(type, time)
+              : source
+                  .getTimestampFormat(fieldIndex)
+                  .convertNumber(type, ((Number) timestamp).longValue()));
     } catch (IllegalArgumentException exception) {
       throw createError(
           "field '" + source.schema().getField(fieldIndex).name() + "': " + exception.getMessage());
@@ -133,21 +140,38 @@ final class EventShapes {
     return unit;
   }
 
-  /** Returns {@code batch} with one representation of each float64 value. */
-  static Batch normalizeFloats(Batch batch) {
-    List<Column> columns = new ArrayList<>(batch.columns());
-    columns.replaceAll(
-        column -> {
-          if (column.type() != FieldType.FLOAT64) {
-            return column;
-          }
-          long[] values = new long[batch.rowCount()];
-          Arrays.setAll(
-              values,
-              row -> CanonicalValues.encodeFloat(Double.longBitsToDouble(column.values()[row])));
-          return new Column(column.type(), values, column.nulls(), column.dictionary());
-        });
+  /**
+   * Returns {@code batch} with one representation of each float64, and the precisions of {@code
+   * schema}.
+   */
+  static Batch normalizeColumns(Schema schema, Batch batch) {
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < schema.size(); index++) {
+      columns.add(
+          normalizeColumn(schema.getField(index).type(), batch.getColumn(index), batch.rowCount()));
+    }
     return new Batch(batch.rowCount(), columns);
+  }
+
+  private static Column normalizeColumn(FieldType type, Column column, int rowCount) {
+    if (type == FieldType.TIMESTAMP) {
+      return Timestamps.roundToMillis(column, rowCount, ArrayArena.HEAP);
+    }
+    if (type != FieldType.FLOAT64 && type == column.type()) {
+      return column;
+    }
+    long[] source = column.values();
+    long[] values = new long[rowCount];
+    if (type == FieldType.FLOAT64) {
+      Arrays.setAll(
+          values, row -> CanonicalValues.encodeFloat(Double.longBitsToDouble(source[row])));
+    } else {
+      // EventRules refuses a saturated time, and so only its own row.
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = Timestamps.fromMillisSaturated(type, source[row]);
+      }
+    }
+    return new Column(type, values, column.nulls(), column.dictionary());
   }
 
   /**
@@ -162,7 +186,7 @@ final class EventShapes {
       Field field = schema.getField(index);
       Column column = batch.getColumn(index);
       boolean[] nulls = column.nulls();
-      if (column.type() != field.type()) {
+      if (column.type().getBaseType() != field.type().getBaseType()) {
         throw createError(
             "field '%s' is %s, but its column is %s"
                 .formatted(field.name(), field.type(), column.type()));
@@ -185,7 +209,8 @@ final class EventShapes {
     boolean isInteger = value instanceof Long || value instanceof Integer;
     return switch (type) {
       case INT64 -> isInteger;
-      case TIMESTAMP -> isInteger || (value instanceof Instant time && fitsMillis(time));
+      case TIMESTAMP, TIMESTAMP_MICROS ->
+          isInteger || (value instanceof Instant time && fitsMillis(time));
       case FLOAT64 -> isInteger || value instanceof Double || value instanceof Float;
       case BOOL -> value instanceof Boolean;
       case STRING -> value instanceof String;

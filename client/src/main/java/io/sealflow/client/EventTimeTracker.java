@@ -33,7 +33,7 @@ final class EventTimeTracker {
     refusals.forEach(refusal -> refusedRows.set(refusal.row()));
     for (int row = 0; row < rowCount; row++) {
       if (!refusedRows.get(row) && !times.isNull(row)) {
-        addSavedTime(times.values()[row], nowMillis);
+        addSavedTime(times.getMillis(row), nowMillis);
       }
     }
   }

@@ -4,8 +4,9 @@ import io.sealflow.api.Schema;
 import io.sealflow.client.SendResult.Refusal;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
+import io.sealflow.protocol.batch.ValueRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -86,8 +87,9 @@ final class EventsRequest extends ProducerRequest {
 
   long getMinTime(int timeField) {
     if (minTime == null) {
-      long[] times = batch.getColumn(timeField).values();
-      minTime = Arrays.stream(times, 0, batch.rowCount()).min().orElseThrow();
+      Column times = batch.getColumn(timeField);
+      minTime =
+          Timestamps.toMillis(times.type(), ValueRange.of(times.values(), batch.rowCount()).min());
     }
     return minTime;
   }

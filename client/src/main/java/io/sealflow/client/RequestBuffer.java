@@ -100,7 +100,7 @@ final class RequestBuffer {
     CompletableFuture<SendResult> future = new CompletableFuture<>();
     try {
       int rowBytes = checkBatch(requestedSequence, sequences, batch);
-      Batch normalized = EventShapes.normalizeFloats(batch);
+      Batch normalized = EventShapes.normalizeColumns(schema, batch);
       // Outside the lock and the event loop, which bounds the rate of all producers of a client.
       long[] rowHashes = RowDigests.hashRows(schema, normalized);
       synchronized (this) {

@@ -3,13 +3,18 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.id.LogPosition;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** At least one consecutive record of a sink. */
+/**
+ * At least one consecutive record of a sink. Timestamps are in milliseconds, rounded down, except
+ * in {@link #getInstant} and {@link #getExactRows}.
+ */
 public final class SinkBatch {
   private final Schema schema;
   private final Batch rows;
@@ -17,6 +22,7 @@ public final class SinkBatch {
   private final Cursor start;
   private final int slot;
   private final long checksum;
+  private @Nullable Batch roundedRows;
 
   SinkBatch(Schema schema, Batch rows, LogPosition entry, Cursor start, int slot, long checksum) {
     this.schema = schema;
@@ -28,7 +34,7 @@ public final class SinkBatch {
   }
 
   public Schema getSchema() {
-    return schema;
+    return Timestamps.roundToMillis(schema);
   }
 
   public int getRowCount() {
@@ -37,11 +43,34 @@ public final class SinkBatch {
 
   /** Returns the records in columnar form, which is the fast way to read them. */
   public Batch getRows() {
+    Batch rounded = roundedRows;
+    if (rounded == null) {
+      rounded = Timestamps.roundToMillis(rows);
+      roundedRows = rounded;
+    }
+    return rounded;
+  }
+
+  /**
+   * As {@link #getRows}, but a timestamp with {@code precision: us} is a column of microseconds.
+   */
+  public Batch getExactRows() {
     return rows;
   }
 
+  /** Returns the timestamp {@code field} of one record with all its digits, or null. */
+  public @Nullable Instant getInstant(String field, int row) {
+    Objects.checkIndex(row, rows.rowCount());
+    Column column = rows.getColumn(schema.requireIndex(field));
+    if (!column.type().isTimestamp()) {
+      throw new IllegalArgumentException(
+          "field '" + field + "' is " + column.type() + ", not timestamp");
+    }
+    return column.isNull(row) ? null : column.getInstant(row);
+  }
+
   public Column getColumn(String field) {
-    return rows.getColumn(schema.requireIndex(field));
+    return getRows().getColumn(schema.requireIndex(field));
   }
 
   /** Returns one record by field name, with values as by {@link Column#getObject}. */
@@ -49,7 +78,7 @@ public final class SinkBatch {
     Objects.checkIndex(row, rows.rowCount());
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (int field = 0; field < schema.size(); field++) {
-      values.put(schema.getField(field).name(), rows.getColumn(field).getObject(row));
+      values.put(schema.getField(field).name(), getRows().getColumn(field).getObject(row));
     }
     return values;
   }

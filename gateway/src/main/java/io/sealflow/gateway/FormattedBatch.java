@@ -65,9 +65,10 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
     try (JsonLinesWriter writer = new JsonLinesWriter(text, batch.getSchema())) {
       for (int row = 0; row < rowCount; row++) {
         if (includesCursors) {
-          writer.writeRowWithCursor(batch.getRows(), row, batch.getCursorAfter(row).toString());
+          writer.writeRowWithCursor(
+              batch.getExactRows(), row, batch.getCursorAfter(row).toString());
         } else {
-          writer.writeRow(batch.getRows(), row);
+          writer.writeRow(batch.getExactRows(), row);
         }
       }
     } catch (IOException exception) {

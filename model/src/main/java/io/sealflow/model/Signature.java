@@ -1,5 +1,7 @@
 package io.sealflow.model;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -97,5 +99,24 @@ public record Signature(
             .distinct()
             .toList();
     return originals.size() == 1 && !originals.getFirst().isEmpty() ? originals.getFirst() : null;
+  }
+
+  /** Returns whether the timestamp {@code field} has different precisions in two inputs. */
+  public boolean hasMixedPrecisions(String field) {
+    return getInputTypes(field)
+        .containsAll(List.of(FieldType.TIMESTAMP, FieldType.TIMESTAMP_MICROS));
+  }
+
+  /** Returns the type in which the inputs' values of {@code field} are compared: the coarsest. */
+  public FieldType getComparedType(String field) {
+    return hasMixedPrecisions(field) ? FieldType.TIMESTAMP : getInputTypes(field).getFirst();
+  }
+
+  private List<FieldType> getInputTypes(String field) {
+    return inputs.stream()
+        .flatMap(input -> input.schema().fields().stream())
+        .filter(each -> each.name().equals(field))
+        .map(Field::type)
+        .toList();
   }
 }

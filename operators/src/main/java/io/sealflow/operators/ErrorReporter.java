@@ -3,7 +3,6 @@ package io.sealflow.operators;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.expression.Failures;
@@ -62,7 +61,7 @@ public record ErrorReporter(String componentName) {
           }
           json.writeFieldName(field.name());
           json.writeObject(
-              value != null && field.type() == FieldType.TIMESTAMP
+              value != null && field.type().isTimestamp()
                   ? ValueText.formatValue(field.type(), value)
                   : value);
         }

@@ -174,7 +174,7 @@ final class CaseGenerator {
         List<Object> tableKeys = getTableKeys(feed.route(), field);
         boolean isFiltered =
             field.type() == FieldType.STRING && !feed.route().constants().isEmpty();
-        if (field.type() == FieldType.TIMESTAMP) {
+        if (field.type().isTimestamp()) {
           record.add(time - Math.floorMod(time, windowSizes.getOrDefault(field.name(), 1L)));
         } else if (gate.contains(field.name())) {
           record.add(values.drawFromPool(field, tableKeys, keyCount));

@@ -82,7 +82,7 @@ final class ValueGenerator {
       case INT64 -> Long.valueOf(drawInteger());
       case FLOAT64 -> Double.valueOf(drawFloat());
       case BOOL -> Boolean.valueOf(random.nextBoolean());
-      case TIMESTAMP -> Long.valueOf(drawTime());
+      case TIMESTAMP, TIMESTAMP_MICROS -> Long.valueOf(drawTime());
       case STRING ->
           pickElement(strings.isEmpty() || random.nextInt(8) == 0 ? DEFAULT_STRINGS : strings);
     };

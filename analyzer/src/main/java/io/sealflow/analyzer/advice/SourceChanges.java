@@ -42,7 +42,7 @@ final class SourceChanges {
       byTime.add(sealByTime(source));
       List<String> keys =
           traceFields(target.gate(), source).stream()
-              .filter(field -> field.type() != FieldType.TIMESTAMP)
+              .filter(field -> !field.type().isTimestamp())
               .map(Field::name)
               .toList();
       if (!keys.isEmpty()) {
@@ -64,7 +64,7 @@ final class SourceChanges {
     target.component().getInputs().forEach(input -> usefulFields.addAll(input.schema().getNames()));
     Optional<Field> timestamp =
         Stream.concat(traceFields(usefulFields, source).stream(), source.schema().fields().stream())
-            .filter(field -> field.type() == FieldType.TIMESTAMP && !field.optional())
+            .filter(field -> field.type().isTimestamp() && !field.optional())
             .findFirst();
     if (timestamp.isPresent()) {
       return createSeal(source, List.of(timestamp.get().name()), "");

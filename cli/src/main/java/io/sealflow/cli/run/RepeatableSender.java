@@ -151,7 +151,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
       SealSpec seal, @Nullable EarlierDefinition earlier, long sequence, Batch batch, int row) {
     Attempt attempt = findAttempt(sequence);
     return EventRules.findViolation(
-                earlier == null ? producer.getSchema() : earlier.schema(), batch, row)
+                earlier == null ? producer.getSource().schema() : earlier.schema(), batch, row)
             == null
         && (attempt == null
             ? input.attempts().isEmpty()

@@ -3,6 +3,7 @@ package io.sealflow.protocol.batch;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,11 @@ public final class BatchBuilder {
           value instanceof Long
               || (value instanceof Number number
                   && (double) number.longValue() == number.doubleValue());
+      case TIMESTAMP_MICROS ->
+          value instanceof Instant time
+              ? Timestamps.fitsMicros(time.toEpochMilli())
+              : canHoldValue(FieldType.TIMESTAMP, value)
+                  && Timestamps.fitsMicros(((Number) value).longValue());
       case FLOAT64 -> value instanceof Number;
       case BOOL -> value instanceof Boolean;
       case STRING -> value instanceof String;

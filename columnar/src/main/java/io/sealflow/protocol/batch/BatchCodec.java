@@ -6,7 +6,8 @@ package io.sealflow.protocol.batch;
  *
  * <pre>
  * batch:      rowCount columnCount column... padding(8)
- * column:     (type + 8 * hasNulls + 16 * encoding) [nullBitmap] (plain | delta | dictionary)
+ * column:     tag(1) [nullBitmap] (plain | delta | dictionary)
+ * tag:        type + 8 * hasNulls + 16 * encoding + 64 * isScaled
  * plain:      block of the values
  * delta:      firstValue(number), block of the differences between neighbors
  * dictionary: size(number), (block of the entries | strings), block of the rows' indexes
@@ -14,6 +15,9 @@ package io.sealflow.protocol.batch;
  * block:      width(1), base(number), the differences from the base as by {@link BitPacking}
  * number:     byteCount(1), that many little-endian bytes of the zigzag encoding
  * </pre>
+ *
+ * <p>Microsecond timestamps that are all whole milliseconds are scaled: stored as milliseconds, so
+ * that the finer precision costs them no byte.
  */
 public final class BatchCodec {
   public static final int MAX_ROW_COUNT = 1 << 22;

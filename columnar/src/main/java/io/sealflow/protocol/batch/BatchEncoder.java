@@ -22,6 +22,12 @@ public final class BatchEncoder {
   /** Another encoding costs each reader about as much time as sending this many bits. */
   private static final int MIN_SAVED_BITS = 4;
 
+  /** The inverse of 125 modulo 2^64. A multiplication by it divides a multiple of 125. */
+  private static final long INVERSE_OF_125 = 0x1cac083126e978d5L;
+
+  /** A signed number of this many bits can be multiplied by 1000 without overflow. */
+  private static final int MILLIS_BITS = 54;
+
   private final WireWriter writer;
   private final NumberDictionary numberDictionary = new NumberDictionary();
 
@@ -30,6 +36,9 @@ public final class BatchEncoder {
 
   /** A column's deltas or dictionary indexes. */
   private long[] codes = NO_VALUES;
+
+  /** A column's microseconds, divided by 1000. */
+  private long[] millis = NO_VALUES;
 
   private int tagPosition;
 
@@ -76,7 +85,8 @@ public final class BatchEncoder {
     if (rowCount == 0 || (nullRows != null && nullRows.cardinality() == rowCount)) {
       writeConstant(isString ? "" : null, 0);
     } else if (source.isConstant()) {
-      writeConstant(isString ? source.getString(0) : null, source.values()[0]);
+      writeConstant(
+          isString ? source.getString(0) : null, scaleValues(source.type(), source.values(), 1)[0]);
     } else {
       long[] values = source.values();
       if (rows != null) {
@@ -89,7 +99,7 @@ public final class BatchEncoder {
       if (isString) {
         writeStrings(values, source.dictionary());
       } else {
-        writeNumbers(values);
+        writeNumbers(scaleValues(source.type(), values, rowCount));
       }
     }
   }
@@ -191,6 +201,33 @@ public final class BatchEncoder {
       newIndexes[row] = newIndex;
     }
     return rowCount;
+  }
+
+  /** Returns {@code values}, or marks the column as scaled and returns their milliseconds. */
+  private long[] scaleValues(FieldType type, long[] values, int count) {
+    if (type != FieldType.TIMESTAMP_MICROS || values[0] % Timestamps.MICROS_PER_MILLI != 0) {
+      return values;
+    }
+    if (millis.length < count) {
+      millis = new long[count];
+    }
+    if (!tryDivideToMillis(values, millis, count)) {
+      return values;
+    }
+    writer.getBuffer()[tagPosition] |= (byte) ColumnHeader.SCALED_FLAG;
+    return millis;
+  }
+
+  /** Vectorizes, unlike a division. The product is small only if the value is a multiple of 125. */
+  private static boolean tryDivideToMillis(long[] micros, long[] quotients, int count) {
+    long excessBits = 0;
+    for (int row = 0; row < count; row++) {
+      long value = micros[row];
+      long quotient = (value >> 3) * INVERSE_OF_125;
+      quotients[row] = quotient;
+      excessBits |= (value & 7) | ((quotient + (1L << (MILLIS_BITS - 1))) >>> MILLIS_BITS);
+    }
+    return excessBits == 0;
   }
 
   private void writeNumbers(long[] values) {

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
+import java.time.Instant;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +58,27 @@ public record Column(
     return dictionary[(int) values[row]];
   }
 
-  /** Returns a Long, Double, Boolean, String or null. Allocates; not for the data path. */
+  /** Returns a timestamp of either precision in epoch milliseconds, rounded down. */
+  public long getMillis(int row) {
+    return Timestamps.toMillis(type, values[row]);
+  }
+
+  /** Returns a timestamp of either precision. */
+  public Instant getInstant(int row) {
+    return Timestamps.toInstant(type, values[row]);
+  }
+
+  /**
+   * Returns a Long, Double, Boolean, String or null, and a timestamp as by {@link
+   * Timestamps#toObject}. Allocates; not for the data path.
+   */
   public @Nullable Object getObject(int row) {
     if (isNull(row)) {
       return null;
     }
     return switch (type) {
-      case INT64, TIMESTAMP -> Long.valueOf(values[row]);
+      case INT64 -> Long.valueOf(values[row]);
+      case TIMESTAMP, TIMESTAMP_MICROS -> Timestamps.toObject(type, values[row]);
       case FLOAT64 -> Double.valueOf(Double.longBitsToDouble(values[row]));
       case BOOL -> Boolean.valueOf(values[row] != 0);
       case STRING -> getString(row);

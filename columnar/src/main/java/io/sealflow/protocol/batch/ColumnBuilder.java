@@ -57,6 +57,7 @@ public final class ColumnBuilder {
     }
     switch (type) {
       case INT64, TIMESTAMP -> addLong(((Number) value).longValue());
+      case TIMESTAMP_MICROS -> addLong(Timestamps.fromObject(type, value));
       case FLOAT64 -> addDouble(((Number) value).doubleValue());
       case BOOL -> addBoolean((Boolean) value);
       case STRING -> addString((String) value);

@@ -38,7 +38,9 @@ final class ColumnDecoder {
     boolean needsTranslation = isIndexed && !readEntries(bytes, header);
     boolean isDelta = header.encoding == ColumnEncoding.DELTA;
     if (values == null && header.width == 0 && !isDelta && !header.hasNulls()) {
-      long value = isIndexed ? entries[0] : header.base;
+      long value =
+          (isIndexed ? entries[0] : header.base)
+              * (header.isScaled ? Timestamps.MICROS_PER_MILLI : 1);
       if (size == 0 || value == constant) {
         constant = value;
         size += rowCount;
@@ -55,6 +57,9 @@ final class ColumnDecoder {
     }
     if (needsTranslation) {
       translateIndexes(entries, target, size, to);
+    }
+    if (header.isScaled) {
+      scaleToMicros(target, size, to);
     }
     if (header.hasNulls()) {
       applyNulls(bytes, header.nullsPosition, target, rowCount);
@@ -136,6 +141,12 @@ final class ColumnDecoder {
     for (int row = from + 1; row < to; row++) {
       value += target[row];
       target[row] = value;
+    }
+  }
+
+  private static void scaleToMicros(long[] values, int from, int to) {
+    for (int row = from; row < to; row++) {
+      values[row] *= Timestamps.MICROS_PER_MILLI;
     }
   }
 

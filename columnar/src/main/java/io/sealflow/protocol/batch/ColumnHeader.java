@@ -10,6 +10,7 @@ import io.sealflow.protocol.bytes.WireFormatException;
 final class ColumnHeader {
   static final int NULLS_FLAG = 8;
   static final int ENCODING_SHIFT = 4;
+  static final int SCALED_FLAG = 64;
   static final byte STRING_TERMINATOR = (byte) 0xff;
 
   private static final FieldType[] TYPES = FieldType.values();
@@ -18,6 +19,10 @@ final class ColumnHeader {
 
   FieldType type = FieldType.INT64;
   ColumnEncoding encoding = ColumnEncoding.PLAIN;
+
+  /** Whether the column has microseconds, and its blocks hold milliseconds. */
+  boolean isScaled;
+
   int nullsPosition;
   long firstValue;
 
@@ -40,11 +45,15 @@ final class ColumnHeader {
     rowCount = batchRowCount;
     int position = skip(bytes, start, 1);
     int tag = bytes[start] & 0xff;
-    if (tag % NULLS_FLAG >= TYPES.length || tag >>> ENCODING_SHIFT >= ENCODINGS.length) {
+    int encodingIndex = (tag & ~SCALED_FLAG) >>> ENCODING_SHIFT;
+    isScaled = (tag & SCALED_FLAG) != 0;
+    if (tag % NULLS_FLAG >= TYPES.length
+        || encodingIndex >= ENCODINGS.length
+        || (isScaled && TYPES[tag % NULLS_FLAG] != FieldType.TIMESTAMP_MICROS)) {
       throw new WireFormatException("the column at position " + start + " has the tag " + tag);
     }
     type = TYPES[tag % NULLS_FLAG];
-    encoding = ENCODINGS[tag >>> ENCODING_SHIFT];
+    encoding = ENCODINGS[encodingIndex];
     nullsPosition = ABSENT;
     if ((tag & NULLS_FLAG) != 0) {
       nullsPosition = position;
@@ -84,8 +93,21 @@ final class ColumnHeader {
     return nullsPosition != ABSENT;
   }
 
-  /** Returns a range that contains every value. Not for float64 or string. */
+  /** Converts a stored value: a timestamp to milliseconds, and any other to itself. */
+  long roundToMillis(long storedValue) {
+    return isScaled ? storedValue : Timestamps.toMillis(type, storedValue);
+  }
+
+  /** Returns a range that contains every stored value. Not for float64 or string. */
   ValueRange getBounds() {
+    ValueRange bounds = getStoredBounds();
+    // The milliseconds of a faulty writer may overflow when they are decoded.
+    return isScaled && !(Timestamps.fitsMicros(bounds.min()) && Timestamps.fitsMicros(bounds.max()))
+        ? ValueRange.ALL
+        : bounds;
+  }
+
+  private ValueRange getStoredBounds() {
     return switch (encoding) {
       case PLAIN -> getBlockBounds(base, width);
       case DICTIONARY -> getBlockBounds(dictionaryBase, dictionaryWidth);

@@ -9,7 +9,7 @@ import io.sealflow.protocol.bytes.WireWriter;
 /**
  * The parsed headers of a batch that {@link BatchCodec} encoded. Parsing does not touch the values.
  * Bytes that parse always decode, so a replica that parses a batch cannot store one that makes its
- * readers fail.
+ * readers fail. Bounds and maximums of timestamps are in milliseconds, as seals are.
  */
 public final class EncodedBatch {
   private final byte[] bytes;
@@ -103,12 +103,12 @@ public final class EncodedBatch {
 
   /** Returns a bound that no value is below; usually the minimum. Not for float64 or string. */
   public long getLowerBound(int column) {
-    return headers[column].getBounds().min();
+    return headers[column].roundToMillis(headers[column].getBounds().min());
   }
 
   /** Returns a bound that no value is above. Not for float64 or string. */
   public long getUpperBound(int column) {
-    return headers[column].getBounds().max();
+    return headers[column].roundToMillis(headers[column].getBounds().max());
   }
 
   /** Returns the greatest value of a column with rows and no nulls. Not for float64 or string. */
@@ -119,11 +119,13 @@ public final class EncodedBatch {
         && !header.getBounds().equals(ValueRange.ALL)
         && StripedPacking.getLaneCount(rowCount, header.width) == 0) {
       // For a short column, allocating its array costs more than unpacking it.
-      return header.base
-          + SequentialPacking.findMaxDifference(
-              bytes, header.valuesPosition, header.width, rowCount);
+      return header.roundToMillis(
+          header.base
+              + SequentialPacking.findMaxDifference(
+                  bytes, header.valuesPosition, header.width, rowCount));
     }
-    return ValueRange.of(decodeColumn(column).values(), rowCount).max();
+    return Timestamps.toMillis(
+        header.type, ValueRange.of(decodeColumn(column).values(), rowCount).max());
   }
 
   public Column decodeColumn(int column) {

@@ -1,11 +1,12 @@
 package io.sealflow.protocol.batch;
 
+import io.sealflow.api.FieldType;
 import java.time.Instant;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the values of a timestamp field are written before they become epoch milliseconds.
+ * How the values of a timestamp field are written in an input.
  *
  * @param unit of a number; null for milliseconds that are not plausible in another unit
  * @param timeZone the id of the zone of a text without an offset; null if that is an error
@@ -57,11 +58,18 @@ public record TimestampFormat(@Nullable Unit unit, @Nullable String timeZone) {
   }
 
   /**
-   * Returns the epoch milliseconds of {@code number}, rounded down.
+   * Returns {@code number} as a value of the timestamp {@code type}, rounded down.
    *
    * @throws IllegalArgumentException on overflow, or if the unit is absent and probably another
    */
-  public long convertToMillis(long number) {
+  public long convertNumber(FieldType type, long number) {
+    long start = Timestamps.fromMillis(type, convertToMillis(number));
+    return type == FieldType.TIMESTAMP_MICROS && (unit == Unit.US || unit == Unit.NS)
+        ? Math.floorDiv(number, unit.countPerSecond / Unit.US.countPerSecond)
+        : start;
+  }
+
+  private long convertToMillis(long number) {
     if (unit == null) {
       Unit other = findOtherUnit(number);
       if (other != null) {

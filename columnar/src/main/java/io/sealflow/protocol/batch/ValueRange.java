@@ -19,6 +19,13 @@ public record ValueRange(long min, long max) {
     return new ValueRange(min, max);
   }
 
+  /** Returns the range of the first {@code count} of {@code times}, in milliseconds. */
+  public static ValueRange ofMillis(Column times, int count) {
+    ValueRange range = of(times.values(), count);
+    return new ValueRange(
+        Timestamps.toMillis(times.type(), range.min), Timestamps.toMillis(times.type(), range.max));
+  }
+
   /** Returns the width in bits at which the differences from the minimum are packed. */
   int getWidth() {
     return BitPacking.getWidth(max - min);

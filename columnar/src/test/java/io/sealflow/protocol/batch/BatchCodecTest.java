@@ -108,6 +108,21 @@ class BatchCodecTest {
   }
 
   @Test
+  void wholeMillisecondsTakeEqualSpaceInBothPrecisions() {
+    Random random = new Random(7);
+    for (int round = 0; round < 500; round++) {
+      long[] millis =
+          Arrays.stream(createNumbers(random, round % 65)).map(time -> time >> 11).toArray();
+      long[] micros = Arrays.stream(millis).map(time -> time * 1000).toArray();
+      assertThat(
+              BatchCodec.encode(
+                  Batch.of(micros.length, Column.of(FieldType.TIMESTAMP_MICROS, micros))))
+          .hasSameSizeAs(
+              BatchCodec.encode(Batch.of(millis.length, Column.of(FieldType.TIMESTAMP, millis))));
+    }
+  }
+
+  @Test
   void decodesEveryMutationThatParses() {
     Random random = new Random(4);
     int parsedCount = 0;
@@ -188,10 +203,14 @@ class BatchCodecTest {
           .allMatch(
               row ->
                   column.isNull(row)
-                      || (min <= column.values()[row] && column.values()[row] <= max));
+                      || (min <= column.getMillis(row) && column.getMillis(row) <= max));
       if (hasBounds && encoded.getRowCount() > 0 && !encoded.hasNulls(index)) {
         assertThat(encoded.findMaximum(index))
-            .isEqualTo(Arrays.stream(column.values(), 0, encoded.getRowCount()).max().getAsLong());
+            .isEqualTo(
+                IntStream.range(0, encoded.getRowCount())
+                    .mapToLong(column::getMillis)
+                    .max()
+                    .getAsLong());
       }
     }
   }
@@ -218,11 +237,18 @@ class BatchCodecTest {
   private static Batch createBatch(Random random, int width) {
     BatchBuilder builder = new BatchBuilder(TYPES);
     double nullShare = new double[] {0, 0, 0.3, 1}[random.nextInt(4)];
+    long stepMicros = new long[] {1, 8, 125, 500, 1000, 1000}[random.nextInt(6)];
     for (long number : createNumbers(random, width)) {
       List<Object> row =
           new ArrayList<>(
               List.of(
-                  number, random.nextGaussian(), random.nextBoolean(), "é" + number % 7, number));
+                  number,
+                  random.nextGaussian(),
+                  random.nextBoolean(),
+                  "é" + number % 7,
+                  number,
+                  Timestamps.toObject(
+                      FieldType.TIMESTAMP_MICROS, number / 2 / stepMicros * stepMicros)));
       row.replaceAll(value -> random.nextDouble() < nullShare ? null : value);
       builder.addRow(row);
     }

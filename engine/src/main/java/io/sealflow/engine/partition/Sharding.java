@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.ShardRange;
 
 /**
@@ -64,7 +65,8 @@ public final class Sharding {
 
   private static long[] getComparableValues(Column column, int rowCount, ArrayArena arena) {
     if (column.type() != FieldType.STRING && column.type() != FieldType.FLOAT64) {
-      return column.values();
+      // Times that match at the coarser of two precisions belong to one shard.
+      return Timestamps.roundToMillis(column, rowCount, arena).values();
     }
     long[] values = arena.allocateLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {

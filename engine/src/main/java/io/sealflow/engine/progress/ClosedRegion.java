@@ -4,6 +4,7 @@ import io.sealflow.engine.batch.Batches;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ public record ClosedRegion(List<Part> parts) {
    */
   public record Part(List<Integer> keyColumns, boolean hasOptionalKeys, List<Bound> bounds) {}
 
-  /** For each key, the least value of {@code timeColumn} that is still open. */
+  /** For each key, the least millisecond of {@code timeColumn} that is still open. */
   public record Bound(int timeColumn, SealMap times) {}
 
   /** Returns the region of all rows or of none. Both have the same condition. */
@@ -114,7 +115,7 @@ public record ClosedRegion(List<Part> parts) {
     return column.nulls() == null ? findLeastValue(column, batch.rowCount(), 0) : Long.MIN_VALUE;
   }
 
-  /** Returns the least of the values XOR {@code inversion}. */
+  /** Returns the least of the times XOR {@code inversion}, in milliseconds. */
   private static long findLeastValue(Column column, int rowCount, long inversion) {
     long[] values = column.values();
     int end = column.isConstant() ? Math.min(1, rowCount) : rowCount;
@@ -126,7 +127,7 @@ public record ClosedRegion(List<Part> parts) {
         least = value;
       }
     }
-    return least;
+    return Timestamps.toMillis(column.type(), least ^ inversion) ^ inversion;
   }
 
   /** Summarizes {@code batch} for {@link #containsAll}: for each bound, the greatest time. */
@@ -216,7 +217,10 @@ public record ClosedRegion(List<Part> parts) {
     return closedTime == SealMap.CLOSED
         ? Bitmaps.createFull(rowCount)
         : Bitmaps.findRowsOutside(
-            batch.getColumn(column).values(), closedTime, Long.MAX_VALUE, rowCount);
+            batch.getColumn(column).values(),
+            Timestamps.fromMillisSaturated(batch.getColumn(column).type(), closedTime),
+            Long.MAX_VALUE,
+            rowCount);
   }
 
   /** Returns for each row whether it is closed. */
@@ -256,19 +260,20 @@ public record ClosedRegion(List<Part> parts) {
       } else {
         Column time = batch.getColumn(bound.timeColumn());
         markNulls(time, rows, closed);
-        markSealedTimes(time.values(), times, keys, rows, closed);
+        markSealedTimes(time, times, keys, rows, closed);
       }
     }
   }
 
   private static void markSealedTimes(
-      long[] values, SealMap times, List<Column> keys, int[] rows, boolean[] closed) {
-    long minTime = times.getMinTime();
+      Column column, SealMap times, List<Column> keys, int[] rows, boolean[] closed) {
+    long[] values = column.values();
+    long minTime = Timestamps.fromMillisSaturated(column.type(), times.getMinTime());
     for (int index = 0; index < rows.length; index++) {
       closed[index] |= values[rows[index]] < minTime;
     }
     for (int index = 0; !times.isUniform() && index < rows.length; index++) {
-      long value = values[rows[index]];
+      long value = column.getMillis(rows[index]);
       if (!closed[index] && SealMap.isSealed(value, times.getMaxTime())) {
         closed[index] = SealMap.isSealed(value, times.getTime(keys, rows[index]));
       }

@@ -25,7 +25,7 @@ final class LaneKey {
     return getGate(members.getFirst()).stream()
         .filter(name -> members.stream().allMatch(member -> getGate(member).contains(name)))
         .map(name -> schema.getField(schema.requireIndex(name)))
-        .filter(field -> field.type() != FieldType.TIMESTAMP)
+        .filter(field -> !field.type().isTimestamp())
         .toList();
   }
 

@@ -10,6 +10,7 @@ import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
@@ -55,7 +56,7 @@ final class PostponedFold {
         member,
         field,
         FOLDED_WINDOW_COUNT,
-        window -> window.getColumn(column).values()[0],
+        window -> window.getColumn(column).getMillis(0),
         sources,
         context);
   }
@@ -119,10 +120,10 @@ final class PostponedFold {
     }
     long lastTime = lastTimeOfWindow.applyAsLong(windows.getLast());
     Batch batch = rows.project(inputColumns).toBatch();
-    long[] times = batch.getColumn(timeColumn).values();
+    Column times = batch.getColumn(timeColumn);
     boolean[] isAdmitted = buffer.getRegion().findClosed(batch);
     for (int row = 0; row < isAdmitted.length; row++) {
-      isAdmitted[row] |= times[row] <= lastTime;
+      isAdmitted[row] |= times.getMillis(row) <= lastTime;
     }
     buffer.add(batch, Batches.findRows(isAdmitted, false));
     return rows.filter(Batches.findRows(isAdmitted, true));

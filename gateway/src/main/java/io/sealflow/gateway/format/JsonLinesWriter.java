@@ -9,6 +9,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -84,16 +85,17 @@ public final class JsonLinesWriter implements Closeable {
         case FLOAT64 -> generator.writeNumber(Double.longBitsToDouble(value));
         case BOOL -> generator.writeBoolean(value != 0);
         case STRING -> generator.writeString(column.getString(row));
-        case TIMESTAMP -> generator.writeString(formatTimestamp(field, value));
+        case TIMESTAMP, TIMESTAMP_MICROS ->
+            generator.writeString(formatTimestamp(field, column.type(), value));
       }
     }
     generator.writeEndObject();
   }
 
-  private String formatTimestamp(int field, long millis) {
-    if (lastTimestampTexts[field] == null || lastTimestamps[field] != millis) {
-      lastTimestamps[field] = millis;
-      lastTimestampTexts[field] = ValueText.formatValue(FieldType.TIMESTAMP, millis);
+  private String formatTimestamp(int field, FieldType type, long value) {
+    if (lastTimestampTexts[field] == null || lastTimestamps[field] != value) {
+      lastTimestamps[field] = value;
+      lastTimestampTexts[field] = ValueText.formatValue(type, Timestamps.toObject(type, value));
     }
     return lastTimestampTexts[field];
   }

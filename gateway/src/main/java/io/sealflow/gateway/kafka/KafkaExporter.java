@@ -178,7 +178,7 @@ public final class KafkaExporter {
     ByteArrayOutputStream line = new ByteArrayOutputStream();
     try (JsonLinesWriter writer = new JsonLinesWriter(line, batch.getSchema())) {
       for (int row = 0; row < batch.getRowCount(); row++) {
-        writer.writeRow(batch.getRows(), row);
+        writer.writeRow(batch.getExactRows(), row);
         writer.flush();
         byte[] value = Arrays.copyOf(line.toByteArray(), line.size() - 1);
         var unused = producer.send(router.createRecord(partition, value));

@@ -301,7 +301,7 @@ final class ExpressionResolver {
         new Node.Scalar(
             getPosition(tree.name().start), TYPE_ALIASES.getOrDefault(name, name), true, 0);
     Expression operand = resolveExpression(tree.expression());
-    FieldType type = typeName.asEnum("type", FieldType.class);
+    FieldType type = typeName.asType();
     Expression result =
         TypeRules.createCast(
             type == FieldType.STRING ? excludeNegativeZero(operand) : operand,

@@ -115,6 +115,13 @@ sealed interface Node {
     return Enum.valueOf(type, asChoice(key, names).toUpperCase(Locale.ROOT));
   }
 
+  /** Returns the base type that the text names. */
+  default FieldType asType() {
+    List<String> names =
+        Arrays.stream(FieldType.values()).map(FieldType::toString).distinct().toList();
+    return FieldType.valueOf(asChoice("type", names).toUpperCase(Locale.ROOT));
+  }
+
   default Object asValue(String key, FieldType type) {
     try {
       return StrictValueText.parseValue(type, asScalar(key).text());

@@ -1,7 +1,6 @@
 package io.sealflow.model.load;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
@@ -91,7 +90,7 @@ final class SourceReader {
                 + fieldName
                 + "' may be null; remove 'optional', or seal on another field");
       }
-      if (field.type() != FieldType.TIMESTAMP) {
+      if (!field.type().isTimestamp()) {
         keyFields.add(fieldName);
       } else if (time == null) {
         Lineage origin = Source.traceField(fieldName, derived);

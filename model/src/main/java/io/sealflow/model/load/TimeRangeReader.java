@@ -1,7 +1,6 @@
 package io.sealflow.model.load;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.Durations;
 import io.sealflow.model.JoinInterval;
@@ -97,7 +96,7 @@ record TimeRangeReader(Node.Mapping section, ErrorCollector errors) {
             node.position(),
             input.schema(),
             SignatureReader.describeStream(input));
-    if (field.type() != FieldType.TIMESTAMP) {
+    if (!field.type().isTimestamp()) {
       throw ErrorCode.TYPE_MISMATCH.createException(
           node.position(),
           "the field '"

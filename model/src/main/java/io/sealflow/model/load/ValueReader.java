@@ -81,7 +81,7 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
   }
 
   private static TimestampFormat readTimestampFormat(Node.Mapping details, Field field) {
-    if (field.type() != FieldType.TIMESTAMP) {
+    if (!field.type().isTimestamp()) {
       throw ErrorCode.INVALID_VALUE.createException(
           details.position(),
           "'unit' and 'time_zone' apply only to timestamp, but the type is " + field.type());
@@ -137,10 +137,10 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
 
   private Field readField(String name, Node node, List<String> keys) {
     if (!(node instanceof Node.Mapping details)) {
-      return Field.of(name, node.asEnum("type", FieldType.class));
+      return Field.of(name, node.asType());
     }
     details.checkKeys(keys, errors);
-    FieldType type = details.require("type").asEnum("type", FieldType.class);
+    FieldType type = details.require("type").asType();
     Number min = readBound(details, "min", type);
     Number max = readBound(details, "max", type);
     if (min != null && max != null && compareNumbers(min, max) > 0) {

@@ -32,6 +32,8 @@ public final class StrictValueText {
                 (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"))
                     ? Boolean.valueOf(text)
                     : null;
+            case TIMESTAMP_MICROS ->
+                throw new IllegalStateException("no setting has the precision us");
             case TIMESTAMP ->
                 INTEGER.matcher(text).matches()
                     ? Long.parseLong(text)

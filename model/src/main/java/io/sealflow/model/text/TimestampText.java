@@ -1,9 +1,12 @@
 package io.sealflow.model.text;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +24,7 @@ final class TimestampText {
       Pattern.compile(
           "(?<year>[+-][0-9]{4,9}|[0-9]{4})[-/](?<month>[0-9]{1,2})[-/](?<day>[0-9]{1,2})"
               + "(?:(?:[Tt]| +)(?<hour>[0-9]{1,2}):(?<minute>[0-9]{2})"
-              + "(?::(?<second>[0-9]{2})(?:[.,](?<millis>[0-9]{0,3})[0-9]*)?)?"
+              + "(?::(?<second>[0-9]{2})(?:[.,](?<micros>[0-9]{0,6})[0-9]*)?)?"
               + " *(?<zone>.*))?");
 
   /** An offset. A zone's name after it adds nothing. */
@@ -34,18 +37,22 @@ final class TimestampText {
 
   private TimestampText() {}
 
-  /** Returns epoch milliseconds, or throws {@link IllegalArgumentException} with the reason. */
-  static long parseMillis(String text, TimestampFormat format, ZoneRulesSource zones) {
+  /**
+   * Returns a value of {@code type}, rounded down, or throws {@link IllegalArgumentException} with
+   * the reason.
+   */
+  static long parseTime(
+      FieldType type, String text, TimestampFormat format, ZoneRulesSource zones) {
     try {
       Matcher dateTime = DATE_TIME.matcher(text);
       if (dateTime.matches()) {
-        return parseDateTime(dateTime, format, zones);
+        return Timestamps.fromInstant(type, parseDateTime(dateTime, format, zones));
       }
       Matcher number = NUMBER.matcher(text);
       if (number.matches()) {
         return number.group("fraction") == null
-            ? format.convertToMillis(Long.parseLong(text))
-            : parseDecimal(new BigDecimal(text), format);
+            ? format.convertNumber(type, Long.parseLong(text))
+            : parseDecimal(type, new BigDecimal(text), format);
       }
     } catch (NumberFormatException | ArithmeticException exception) {
       throw new IllegalArgumentException("it is out of range", exception);
@@ -56,19 +63,19 @@ final class TimestampText {
         "expected an epoch time or ISO 8601, such as 2026-01-01T12:00:00Z");
   }
 
-  private static long parseDecimal(BigDecimal number, TimestampFormat format) {
+  private static long parseDecimal(FieldType type, BigDecimal number, TimestampFormat format) {
     BigDecimal whole = number.setScale(0, RoundingMode.FLOOR);
-    long millis = format.convertToMillis(whole.longValueExact());
+    long start = format.convertNumber(type, whole.longValueExact());
     if (format.unit() == null) {
       throw new IllegalArgumentException("a number with a fraction needs a 'unit' on its field");
     }
-    return format.unit() == TimestampFormat.Unit.S
-        ? millis + number.subtract(whole).movePointRight(3).longValue()
-        : millis;
+    BigDecimal valuesPerUnit = BigDecimal.valueOf(format.convertNumber(type, 1));
+    return start + number.subtract(whole).multiply(valuesPerUnit).longValue();
   }
 
-  private static long parseDateTime(Matcher text, TimestampFormat format, ZoneRulesSource zones) {
-    String millis = Objects.requireNonNullElse(text.group("millis"), "") + "000";
+  private static Instant parseDateTime(
+      Matcher text, TimestampFormat format, ZoneRulesSource zones) {
+    String micros = Objects.requireNonNullElse(text.group("micros"), "") + "000000";
     LocalDateTime local =
         LocalDateTime.of(
             getNumber(text, "year"),
@@ -77,7 +84,7 @@ final class TimestampText {
             getNumber(text, "hour"),
             getNumber(text, "minute"),
             getNumber(text, "second"),
-            Integer.parseInt(millis, 0, 3, 10) * 1_000_000);
+            Integer.parseInt(micros, 0, 6, 10) * 1000);
     ZoneId zone = parseZone(Objects.requireNonNullElse(text.group("zone"), ""), format);
     List<ZoneOffset> offsets =
         (zone instanceof ZoneOffset ? zone.getRules() : zones.getRules(zone))
@@ -87,7 +94,7 @@ final class TimestampText {
           "this local time %s in %s, where the clocks change; write it with its offset"
               .formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", zone));
     }
-    return local.toInstant(offsets.getFirst()).toEpochMilli();
+    return local.toInstant(offsets.getFirst());
   }
 
   private static ZoneId parseZone(String text, TimestampFormat format) {

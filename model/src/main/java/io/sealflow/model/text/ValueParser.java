@@ -3,6 +3,7 @@ package io.sealflow.model.text;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.Arrays;
 
 /**
@@ -16,7 +17,8 @@ public final class ValueParser {
   private static final int DATE_LENGTH = "2026-01-01T".length();
   private static final int SECONDS_LENGTH = "2026-01-01T00:00:00".length();
   private static final int MILLIS_LENGTH = "2026-01-01T00:00:00.000".length();
-  private static final long DAY_MILLIS = 86_400_000;
+  private static final int MICROS_LENGTH = "2026-01-01T00:00:00.000000".length();
+  private static final long LAST_SECOND_MILLIS = 86_399_000;
   private static final long NO_MATCH = -1;
 
   private final FieldType type;
@@ -25,7 +27,7 @@ public final class ValueParser {
   // The text of the last timestamp before and after its time of day, and the start of that day.
   private final char[] lastDate = new char[DATE_LENGTH];
   private char[] lastZone = {};
-  private long dayStartMillis;
+  private long dayStart;
   private DayState dayState = DayState.UNKNOWN;
 
   private enum DayState {
@@ -42,15 +44,15 @@ public final class ValueParser {
 
   /** Returns the value as a column holds it, or throws {@link IllegalArgumentException}. */
   public long parse(char[] text, int offset, int length) {
-    if (type == FieldType.INT64 || type == FieldType.TIMESTAMP) {
+    if (type == FieldType.INT64 || type.isTimestamp()) {
       int signLength = length > 0 && text[offset] == '-' ? 1 : 0;
       long magnitude = parseDigits(text, offset + signLength, length - signLength);
       if (magnitude != NO_MATCH) {
         long number = signLength == 0 ? magnitude : -magnitude;
-        return type == FieldType.INT64 ? number : format.convertToMillis(number);
+        return type == FieldType.INT64 ? number : format.convertNumber(type, number);
       }
     }
-    if (type == FieldType.TIMESTAMP && length >= SECONDS_LENGTH) {
+    if (type.isTimestamp() && length >= SECONDS_LENGTH) {
       return parseDateTime(text, offset, length);
     }
     double decimal =
@@ -80,17 +82,37 @@ public final class ValueParser {
       examineDay();
     }
     return dayState == DayState.ONE_OFFSET
-        ? dayStartMillis + timeOfDay
+        ? dayStart
+            + Timestamps.fromMillis(type, timeOfDay)
+            + parseMicrosOfMilli(text, offset, zoneStart)
         : parseGeneral(new String(text, offset, length));
+  }
+
+  /**
+   * Returns the fourth to sixth digit of the fraction that ends at {@code end}, if the type keeps
+   * them.
+   */
+  private int parseMicrosOfMilli(char[] text, int offset, int end) {
+    if (end <= offset + MILLIS_LENGTH || type != FieldType.TIMESTAMP_MICROS) {
+      return 0;
+    }
+    int micros = 0;
+    for (int index = offset + MILLIS_LENGTH; index < offset + MICROS_LENGTH; index++) {
+      micros = micros * 10 + (index < end ? text[index] - '0' : 0);
+    }
+    return micros;
   }
 
   private void examineDay() {
     String date = new String(lastDate);
     String zone = new String(lastZone);
     try {
-      dayStartMillis = parseGeneral(date + "00:00:00" + zone);
-      long lengthMillis = parseGeneral(date + "23:59:59" + zone) + 1000 - dayStartMillis;
-      dayState = lengthMillis == DAY_MILLIS ? DayState.ONE_OFFSET : DayState.CHANGING_OFFSET;
+      dayStart = parseGeneral(date + "00:00:00" + zone);
+      long lastSecond = parseGeneral(date + "23:59:59" + zone) - dayStart;
+      dayState =
+          lastSecond == Timestamps.fromMillis(type, LAST_SECOND_MILLIS)
+              ? DayState.ONE_OFFSET
+              : DayState.CHANGING_OFFSET;
     } catch (IllegalArgumentException _) {
       dayState = DayState.CHANGING_OFFSET;
     }
@@ -100,7 +122,7 @@ public final class ValueParser {
     return switch (ValueText.parseValue(type, text, format)) {
       case Double number -> CanonicalValues.encodeFloat(number);
       case Boolean flag -> flag ? 1 : 0;
-      case Object number -> (Long) number;
+      case Object value -> type.isTimestamp() ? Timestamps.fromObject(type, value) : (Long) value;
     };
   }
 

@@ -2,7 +2,9 @@ package io.sealflow.model.text;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
@@ -10,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The text form of field values in inputs, lookup tables and {@code CAST}. A value is a Long
- * (int64, timestamp), Double, Boolean or String.
+ * The text form of field values in inputs, lookup tables and {@code CAST}. Values are as by {@link
+ * Column#getObject}.
  */
 public final class ValueText {
   /** Excludes 1.000, which may be a thousand, and numbers that a float64 may have rounded. */
@@ -47,7 +49,8 @@ public final class ValueText {
         case INT64 -> parseInteger(text.strip());
         case FLOAT64 -> parseFloat(text.strip());
         case BOOL -> parseBoolean(text.strip());
-        case TIMESTAMP -> TimestampText.parseMillis(text.strip(), format, zones);
+        case TIMESTAMP, TIMESTAMP_MICROS ->
+            Timestamps.toObject(type, TimestampText.parseTime(type, text.strip(), format, zones));
       };
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
@@ -83,8 +86,8 @@ public final class ValueText {
 
   /** Formats {@code value}. A timestamp is ISO 8601 in UTC. */
   public static String formatValue(FieldType type, Object value) {
-    return type == FieldType.TIMESTAMP
-        ? Instant.ofEpochMilli((Long) value).toString()
+    return type.isTimestamp() && value instanceof Long millis
+        ? Instant.ofEpochMilli(millis).toString()
         : value.toString();
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.operators.Combiner;
 import io.sealflow.operators.expression.Failures;
@@ -49,7 +48,7 @@ final class GroupCombiner implements Combiner {
     isSeen = layout.addFlag("seen");
     timeColumns =
         IntStream.range(0, gate.fields().size())
-            .filter(index -> gate.fields().get(index).type() == FieldType.TIMESTAMP)
+            .filter(index -> gate.fields().get(index).type().isTimestamp())
             .toArray();
     generalTable = new PartitionTable(gate.fields(), new int[0], layout);
     singleWindowTable = new PartitionTable(gate.fields(), timeColumns, layout);

@@ -63,8 +63,8 @@ record Panes(SlidingWindow sliding, int timeColumn) {
   /** Appends to each row the number of its pane, minus {@code offset}. */
   Rows appendPane(Rows rows, int offset) {
     int rowCount = rows.getRowCount();
-    long[] times = rows.getColumn(timeColumn).values();
-    ValueRange range = ValueRange.of(times, rowCount);
+    Column times = rows.getColumn(timeColumn);
+    ValueRange range = ValueRange.ofMillis(times, rowCount);
     long first = Math.floorDiv(range.min(), sliding.everyMillis());
     if (rowCount > 0 && first == Math.floorDiv(range.max(), sliding.everyMillis())) {
       return rows.appendColumn(
@@ -78,7 +78,7 @@ record Panes(SlidingWindow sliding, int timeColumn) {
     }
     long[] panes = rows.getArena().allocateLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      panes[row] = Math.floorDiv(times[row], sliding.everyMillis()) - offset;
+      panes[row] = Math.floorDiv(times.getMillis(row), sliding.everyMillis()) - offset;
     }
     return rows.appendColumn(() -> Column.of(FieldType.TIMESTAMP, panes));
   }
@@ -96,10 +96,11 @@ record Panes(SlidingWindow sliding, int timeColumn) {
     long otherPaneCount = sliding.getPaneCount() - 1L;
     long minTime = (Math.ceilDiv(Long.MIN_VALUE, everyMillis) + otherPaneCount) * everyMillis;
     long endTime = (Long.MAX_VALUE / everyMillis - otherPaneCount) * everyMillis;
-    long[] times = rows.getColumn(timeColumn).values();
+    Column times = rows.getColumn(timeColumn);
     Failures failures = new Failures(rows.getRowCount());
     for (int row = 0; row < rows.getRowCount(); row++) {
-      if (times[row] < minTime || times[row] >= endTime) {
+      long time = times.getMillis(row);
+      if (time < minTime || time >= endTime) {
         failures.add(row, ErrorCode.OVERFLOW);
       }
     }

@@ -5,7 +5,6 @@ import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
 import io.sealflow.api.DoubleSlot;
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
 import io.sealflow.api.LongArraySlot;
@@ -23,6 +22,7 @@ import io.sealflow.model.TimerRules;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import java.io.DataInput;
@@ -167,7 +167,7 @@ final class ComponentBinding implements Configuration {
   @Override
   public InputField getKeyField(String name) {
     Field field = findByName("gate field", name, keySchema.fields(), Field::name);
-    return new InputField(name, field.type(), KEY_INPUT, keySchema.indexOf(name));
+    return new InputField(name, field.type().getBaseType(), KEY_INPUT, keySchema.indexOf(name));
   }
 
   @Override
@@ -303,7 +303,7 @@ final class ComponentBinding implements Configuration {
           method + " requires an OW path, order_by and release: prefix, without force_order");
     }
     if (signature.paths().stream().anyMatch(ComponentPath::isFinal)
-        || keySchema.fields().stream().anyMatch(field -> field.type() == FieldType.TIMESTAMP)) {
+        || keySchema.fields().stream().anyMatch(field -> field.type().isTimestamp())) {
       throw new IllegalStateException(
           method
               + " requires a gate without timestamps and no final path; use onClose for windows");
@@ -346,7 +346,7 @@ final class ComponentBinding implements Configuration {
 
     @Override
     public Schema getSchema() {
-      return input.schema();
+      return Timestamps.roundToMillis(input.schema());
     }
 
     @Override
@@ -354,7 +354,8 @@ final class ComponentBinding implements Configuration {
       requireConfiguring("Input.getField");
       int column = input.schema().requireIndex(name);
       readColumns.get(position).set(column);
-      return new InputField(name, input.schema().getField(column).type(), position, column);
+      return new InputField(
+          name, input.schema().getField(column).type().getBaseType(), position, column);
     }
   }
 

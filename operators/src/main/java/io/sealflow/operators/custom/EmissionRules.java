@@ -1,6 +1,5 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Signature;
@@ -103,7 +102,7 @@ record EmissionRules(
   private static Stream<Preserved> fromTimer(
       Signature.Output output, String target, Map<Integer, TimeMapping> timerTimes) {
     int column = output.schema().requireIndex(target);
-    return output.schema().getField(column).type() == FieldType.TIMESTAMP
+    return output.schema().getField(column).type().isTimestamp()
         ? Stream.of(
             new Preserved(column, timerTimes.containsKey(column) ? TIMER_TIME : NOT_BEFORE_TIMER))
         : Stream.empty();

@@ -16,6 +16,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.TimeMapping;
 import java.util.Arrays;
 import java.util.Objects;
@@ -33,12 +34,17 @@ final class OutputWriter implements Output {
   private static final long MAX_BUFFERED_BYTES = 1 << 20;
 
   private final Signature.Output output;
+  private final Schema baseSchema;
   private final int position;
   private final boolean keepsNegativeZero;
   private final Invocation invocation;
   private final EmissionRules rules;
   private final byte[] statuses;
   private final long[] values;
+
+  /** For a timestamp that is set, whether its value is in milliseconds, or else in microseconds. */
+  private final boolean[] isInMillis;
+
   private final String[] strings;
   private final ColumnBuilder[] columns;
   private int[] causingRows = new int[16];
@@ -55,9 +61,11 @@ final class OutputWriter implements Output {
     this.position = position;
     this.invocation = invocation;
     output = signature.outputs().get(position);
+    baseSchema = Timestamps.roundToMillis(output.schema());
     rules = EmissionRules.of(signature, output, timerRules);
     statuses = new byte[output.schema().size()];
     values = new long[statuses.length];
+    isInMillis = new boolean[statuses.length];
     strings = new String[statuses.length];
     columns =
         output.schema().fields().stream()
@@ -72,19 +80,30 @@ final class OutputWriter implements Output {
 
   @Override
   public Schema getSchema() {
-    return output.schema();
+    return baseSchema;
   }
 
   @Override
   public OutputField getField(String name) {
     int column = output.schema().requireIndex(name);
-    return new OutputField(name, output.schema().getField(column).type(), position, column);
+    return new OutputField(name, baseSchema.getField(column).type(), position, column);
   }
 
   @Override
   public Output setLong(OutputField field, long value) {
-    return setField(
-        field, field.type() == FieldType.TIMESTAMP ? FieldType.TIMESTAMP : FieldType.INT64, value);
+    if (field.type() != FieldType.TIMESTAMP) {
+      return setField(field, FieldType.INT64, value);
+    }
+    setField(field, FieldType.TIMESTAMP, value);
+    isInMillis[field.column()] = true;
+    return this;
+  }
+
+  @Override
+  public Output setMicros(OutputField field, long epochMicros) {
+    setField(field, FieldType.TIMESTAMP, epochMicros);
+    isInMillis[field.column()] = false;
+    return this;
   }
 
   @Override
@@ -206,18 +225,57 @@ final class OutputWriter implements Output {
     Column expected = cause.getColumn(source);
     int row = invocation.row;
     byte status = expected.isNull(row) ? NULL : PRESENT;
-    boolean isString = expected.type() == FieldType.STRING;
-    if (statuses[column] == UNSET) {
-      statuses[column] = status;
-      values[column] = expected.values()[row];
-      strings[column] = isString ? expected.getString(row) : "";
-    } else if (statuses[column] != status
-        || (status == PRESENT
-            && !(isString
-                ? strings[column].equals(expected.getString(row))
-                : values[column] == expected.values()[row]))) {
+    if (statuses[column] != UNSET
+        && (statuses[column] != status
+            || (status == PRESENT && !hasValue(column, expected, row)))) {
       throw createFieldViolation(
           ErrorCode.PRESERVES_VIOLATION, column, "differs from the input field that it preserves");
+    }
+    statuses[column] = status;
+    values[column] = expected.values()[row];
+    isInMillis[column] = expected.type() == FieldType.TIMESTAMP;
+    strings[column] = expected.type() == FieldType.STRING ? expected.getString(row) : "";
+  }
+
+  private boolean hasValue(int column, Column expected, int row) {
+    return switch (expected.type()) {
+      case STRING -> strings[column].equals(expected.getString(row));
+      case TIMESTAMP, TIMESTAMP_MICROS -> hasTime(column, expected.type(), expected.values()[row]);
+      case INT64, FLOAT64, BOOL -> values[column] == expected.values()[row];
+    };
+  }
+
+  /** A time that was set in milliseconds matches every microsecond in it. */
+  private boolean hasTime(int column, FieldType type, long time) {
+    if (isInMillis[column]) {
+      return values[column] == Timestamps.toMillis(type, time);
+    }
+    return values[column]
+        == (type == FieldType.TIMESTAMP_MICROS
+            ? time
+            : Timestamps.fromMillisSaturated(FieldType.TIMESTAMP_MICROS, time));
+  }
+
+  private long getMillis(int column) {
+    return isInMillis[column]
+        ? values[column]
+        : Timestamps.toMillis(FieldType.TIMESTAMP_MICROS, values[column]);
+  }
+
+  /** Converts a timestamp that is set to the unit of its column, which must lose nothing. */
+  private void convertTime(int column, FieldType type) {
+    long millis = getMillis(column);
+    if (type == FieldType.TIMESTAMP_MICROS && !Timestamps.fitsMicros(millis)) {
+      throw createFieldViolation(ErrorCode.INVALID_OUTPUT, column, Timestamps.RANGE_VIOLATION);
+    }
+    if (type == FieldType.TIMESTAMP && !hasTime(column, type, millis)) {
+      throw createFieldViolation(
+          ErrorCode.INVALID_OUTPUT,
+          column,
+          "has a fraction of a millisecond; declare it with 'precision: us'");
+    }
+    if (type == FieldType.TIMESTAMP || isInMillis[column]) {
+      values[column] = Timestamps.fromMillis(type, millis);
     }
   }
 
@@ -230,10 +288,11 @@ final class OutputWriter implements Output {
     if (mapping != null && statuses[column] == UNSET) {
       statuses[column] = PRESENT;
       values[column] = expected;
+      isInMillis[column] = true;
     }
     if (statuses[column] != PRESENT
-        || values[column] < expected
-        || (mapping != null && values[column] != expected)) {
+        || getMillis(column) < expected
+        || (mapping != null && !hasTime(column, FieldType.TIMESTAMP, expected))) {
       throw createFieldViolation(
           ErrorCode.PRESERVES_VIOLATION,
           column,
@@ -260,6 +319,8 @@ final class OutputWriter implements Output {
       if (CanonicalValues.hasUnpairedSurrogate(strings[column])) {
         throw createFieldViolation(ErrorCode.INVALID_OUTPUT, column, "has an unpaired surrogate");
       }
+    } else if (field.type().isTimestamp()) {
+      convertTime(column, field.type());
     } else if (!isWithinBounds(field, values[column])) {
       throw createFieldViolation(
           ErrorCode.INVALID_OUTPUT,

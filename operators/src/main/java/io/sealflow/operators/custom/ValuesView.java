@@ -6,6 +6,7 @@ import io.sealflow.api.Values;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the current row of an {@link Invocation}. Columns are materialized on first use. */
@@ -55,8 +56,19 @@ class ValuesView implements Values {
 
   @Override
   public long getLong(InputField field) {
-    return getRawValue(
-        field, field.type() == FieldType.TIMESTAMP ? FieldType.TIMESTAMP : FieldType.INT64);
+    if (field.type() != FieldType.TIMESTAMP) {
+      return getRawValue(field, FieldType.INT64);
+    }
+    long time = getRawValue(field, FieldType.TIMESTAMP);
+    return Timestamps.toMillis(getColumn(field.column()).type(), time);
+  }
+
+  @Override
+  public long getMicros(InputField field) {
+    long time = getRawValue(field, FieldType.TIMESTAMP);
+    return getColumn(field.column()).type() == FieldType.TIMESTAMP_MICROS
+        ? time
+        : Timestamps.fromMillis(FieldType.TIMESTAMP_MICROS, time);
   }
 
   @Override

@@ -38,6 +38,7 @@ public final class ExpressionProperties {
       case Expression.Negate negate -> negate.type() == FieldType.INT64;
       case Expression.Cast cast ->
           cast.operand().type() == FieldType.STRING
+              || cast.type() == FieldType.TIMESTAMP_MICROS
               || (cast.operand().type() == FieldType.FLOAT64
                   && cast.type() != FieldType.STRING
                   && cast.type() != FieldType.FLOAT64);

@@ -5,6 +5,7 @@ import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -67,6 +68,28 @@ final class NumericFunctions {
               ErrorCode code = Double.isNaN(value) ? ErrorCode.INVALID_CAST : ErrorCode.OVERFLOW;
               result.getFailures().add(row, code);
             }
+          });
+    }
+    if (from == FieldType.TIMESTAMP_MICROS) {
+      return scope -> {
+        ValueVector times = operand.evaluate(scope);
+        Column millis =
+            Timestamps.roundToMillis(times.column(), scope.getRowCount(), scope.getArena());
+        return new ValueVector(
+            new Column(to, millis.values(), millis.nulls(), Column.NO_DICTIONARY),
+            times.failures(),
+            null);
+      };
+    }
+    if (to == FieldType.TIMESTAMP_MICROS) {
+      return createUnary(
+          operand,
+          to,
+          (millis, row, result) -> {
+            result.getValues()[row] = Timestamps.fromMillisSaturated(to, millis);
+            result
+                .getFailures()
+                .add(row, Timestamps.fitsMicros(millis) ? null : ErrorCode.OVERFLOW);
           });
     }
     if (to == FieldType.FLOAT64) {

@@ -3,6 +3,7 @@ package io.sealflow.operators.expression;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +76,8 @@ public final class VectorBuilder {
       case String text -> values[row] = addStrings(text);
       case Double number -> values[row] = Double.doubleToLongBits(number);
       case Boolean flag -> values[row] = flag ? 1 : 0;
-      default -> values[row] = (Long) value;
+      default ->
+          values[row] = type.isTimestamp() ? Timestamps.fromObject(type, value) : (Long) value;
     }
   }
 

@@ -42,7 +42,7 @@ record WideFunctionEvaluator(
       case INT64, TIMESTAMP -> List::getFirst;
       case BOOL -> values -> values.getFirst().signum() != 0;
       case STRING -> values -> values.getFirst().toString();
-      case FLOAT64 -> null;
+      case FLOAT64, TIMESTAMP_MICROS -> null;
     };
   }
 

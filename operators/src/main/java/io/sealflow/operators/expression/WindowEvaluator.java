@@ -3,6 +3,7 @@ package io.sealflow.operators.expression;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.batch.ValueRange;
 
 /** The function {@code window}. It fails if the start of the window is not an int64. */
@@ -13,8 +14,7 @@ record WindowEvaluator(ValueEvaluator operand, long sizeMillis) implements Value
   public ValueVector evaluate(Scope scope) {
     ValueVector vector = operand.evaluate(scope);
     int rowCount = scope.getRowCount();
-    long[] times = vector.column().values();
-    ValueRange range = ValueRange.of(times, rowCount);
+    ValueRange range = ValueRange.ofMillis(vector.column(), rowCount);
     long firstStart = getStart(range.min());
     boolean canOverflow = firstStart > range.min();
     if (rowCount > 0
@@ -25,6 +25,7 @@ record WindowEvaluator(ValueEvaluator operand, long sizeMillis) implements Value
       Column column = new Column(FieldType.TIMESTAMP, starts, null, Column.NO_DICTIONARY, true);
       return new ValueVector(column, vector.failures(), null);
     }
+    long[] times = Timestamps.roundToMillis(vector.column(), rowCount, scope.getArena()).values();
     VectorBuilder result = new VectorBuilder(FieldType.TIMESTAMP, scope);
     result.getFailures().addAll(vector.failures());
     if (sizeMillis > 1

@@ -2,6 +2,7 @@ package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.batch.ValueRange;
 import io.sealflow.protocol.time.ZonedWindows;
 import java.util.Arrays;
@@ -32,7 +33,8 @@ final class ZonedWindowEvaluator implements ValueEvaluator {
   @Override
   public ValueVector evaluate(Scope scope) {
     ValueVector vector = operand.evaluate(scope);
-    long[] times = vector.column().values();
+    long[] times =
+        Timestamps.roundToMillis(vector.column(), scope.getRowCount(), scope.getArena()).values();
     VectorBuilder result = new VectorBuilder(FieldType.TIMESTAMP, scope);
     result.getFailures().addAll(vector.failures());
     result.addNulls(vector.column());

@@ -13,10 +13,11 @@ import java.util.List;
 /**
  * The effective gate of a component.
  *
- * @param fields optional if they are optional in any input
+ * @param fields optional if they are optional in any input, and with the coarsest precision
  * @param inputColumns for each input, the index of each field
+ * @param roundedFields the indexes of the fields that have a finer precision in some input
  */
-public record Gate(List<Field> fields, List<int[]> inputColumns) {
+public record Gate(List<Field> fields, List<int[]> inputColumns, List<Integer> roundedFields) {
   public static Gate of(Signature signature) {
     List<String> names = signature.getEffectiveGate();
     List<Schema> schemas = signature.inputs().stream().map(Signature.Input::schema).toList();
@@ -24,13 +25,18 @@ public record Gate(List<Field> fields, List<int[]> inputColumns) {
     for (String name : names) {
       List<Field> variants =
           schemas.stream().map(schema -> schema.getField(schema.requireIndex(name))).toList();
-      fields.add(variants.getFirst().withOptional(variants.stream().anyMatch(Field::optional)));
+      fields.add(
+          variants
+              .getFirst()
+              .withType(signature.getComparedType(name))
+              .withOptional(variants.stream().anyMatch(Field::optional)));
     }
     return new Gate(
         fields,
         schemas.stream()
             .map(schema -> names.stream().mapToInt(schema::requireIndex).toArray())
-            .toList());
+            .toList(),
+        names.stream().filter(signature::hasMixedPrecisions).map(names::indexOf).toList());
   }
 
   public Schema getSchema() {
@@ -44,7 +50,11 @@ public record Gate(List<Field> fields, List<int[]> inputColumns) {
   }
 
   public Rows getKeys(int input, Rows rows) {
-    return rows.project(inputColumns.get(input));
+    Rows keys = rows.project(inputColumns.get(input));
+    for (int index : roundedFields) {
+      keys = keys.roundToMillis(index);
+    }
+    return keys;
   }
 
   /** Returns {@code keys} as rows of the first input whose other columns are absent. */

@@ -3,6 +3,7 @@ package io.sealflow.operators.relational;
 import static io.sealflow.operators.relational.JoinOutput.LEFT;
 import static io.sealflow.operators.relational.JoinOutput.RIGHT;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.operators.InputTimes;
@@ -12,6 +13,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -25,6 +27,12 @@ final class IntervalJoinLogic implements OperatorLogic {
   private final OperatorContext context;
   private final JoinKind kind;
   private final JoinInterval interval;
+
+  /** The coarser of the inputs' precisions, and the bounds of the interval in its unit. */
+  private final FieldType comparedType;
+
+  private final long minDistance;
+  private final long maxDistance;
   private final List<IntervalSide> sides;
   private final List<JoinOutput> outputs;
 
@@ -40,6 +48,10 @@ final class IntervalJoinLogic implements OperatorLogic {
         List.of(
             new IntervalSide(context, LEFT, interval, outputColumns[LEFT]),
             new IntervalSide(context, RIGHT, interval, outputColumns[RIGHT]));
+    FieldType leftType = sides.get(LEFT).getTimeType();
+    comparedType = leftType == sides.get(RIGHT).getTimeType() ? leftType : FieldType.TIMESTAMP;
+    minDistance = Timestamps.fromMillisSaturated(comparedType, interval.fromMillis());
+    maxDistance = Timestamps.fromMillisSaturated(comparedType, interval.toMillis());
     outputs =
         Stream.of(LEFT, RIGHT)
             .map(
@@ -98,7 +110,7 @@ final class IntervalJoinLogic implements OperatorLogic {
       times = rows.getColumn(getTimeColumn(input));
       IntervalSide.Candidates candidates =
           other.findCandidates(
-              context.getGate().getKeys(input, rows), times.values(), getLeastDistance(input));
+              context.getGate().getKeys(input, rows), times, getLeastDistance(input));
       slots = candidates.slots();
       starts = candidates.starts();
       inlineTimes = other.readInlineTimes(slots);
@@ -134,8 +146,9 @@ final class IntervalJoinLogic implements OperatorLogic {
       return isMatched;
     }
 
-    private boolean addIfMatching(int row, int slot, int position, long otherTime) {
-      long time = times.values()[row];
+    private boolean addIfMatching(int row, int slot, int position, long storedTime) {
+      long time = toComparedType(times.type(), times.values()[row]);
+      long otherTime = toComparedType(other.getTimeType(), storedTime);
       boolean isMatch =
           input == LEFT ? isInInterval(time, otherTime) : isInInterval(otherTime, time);
       if (isMatch && kind != JoinKind.ANTI) {
@@ -145,10 +158,14 @@ final class IntervalJoinLogic implements OperatorLogic {
     }
   }
 
+  private long toComparedType(FieldType type, long time) {
+    return type == comparedType ? time : Timestamps.toMillis(type, time);
+  }
+
   private boolean isInInterval(long leftTime, long rightTime) {
     long distance = rightTime - leftTime;
     boolean isExact = (distance < 0) == (rightTime < leftTime);
-    return isExact && distance >= interval.fromMillis() && distance <= interval.toMillis();
+    return isExact && distance >= minDistance && distance <= maxDistance;
   }
 
   /** Returns the least time from a row of {@code input} to a match. */

@@ -14,6 +14,7 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -58,6 +59,7 @@ final class IntervalSide {
   private final int[] storedColumns;
 
   private final int timeIndex;
+  private final FieldType timeType;
   private final JoinSide rows;
   private final PartitionTable table;
   private final TableSweep sweep;
@@ -76,6 +78,7 @@ final class IntervalSide {
             .distinct()
             .toArray();
     timeIndex = Arrays.stream(storedColumns).boxed().toList().indexOf(timeColumn);
+    timeType = context.getInputSchema(input).getField(timeColumn).type();
     String name = context.getSignature().inputs().get(input).name();
     List<Field> fields = JoinOutput.getFields(context, input, storedColumns);
     // The time is stored even if it is in the key, so that it is read in one way.
@@ -101,6 +104,10 @@ final class IntervalSide {
     sweep = new TableSweep(table);
   }
 
+  FieldType getTimeType() {
+    return timeType;
+  }
+
   JoinSide getRows() {
     return rows;
   }
@@ -108,10 +115,10 @@ final class IntervalSide {
   /** Stores {@code added}, which have no null in their {@code keys} or their time. */
   void addRows(Rows added, Rows keys) {
     Batch stored = added.project(storedColumns).toBatch();
-    long[] times = stored.getColumn(timeIndex).values();
+    Column times = stored.getColumn(timeIndex);
     long[] buckets = keys.getArena().allocateLongs(stored.rowCount());
     for (int row = 0; row < stored.rowCount(); row++) {
-      buckets[row] = Math.floorDiv(times[row], bucketMillis);
+      buckets[row] = Math.floorDiv(times.getMillis(row), bucketMillis);
     }
     rows.appendRows(table.findOrInsert(appendBuckets(keys, buckets)), stored);
     rowCount += stored.rowCount();
@@ -122,14 +129,14 @@ final class IntervalSide {
    * Returns one or two slots for each key. They have the stored rows from its value of {@code
    * times} plus {@code offsetMillis} to one interval later, among others.
    */
-  Candidates findCandidates(Rows keys, long[] times, long offsetMillis) {
+  Candidates findCandidates(Rows keys, Column times, long offsetMillis) {
     int keyCount = keys.getRowCount();
     int[] starts = keys.getArena().allocateInts(keyCount + 1);
     int[] keyRows = keys.getArena().allocateInts(2 * keyCount);
     long[] buckets = keys.getArena().allocateLongs(2 * keyCount);
     int count = 0;
     for (int row = 0; row < keyCount; row++) {
-      long firstTime = addSaturated(times[row], offsetMillis);
+      long firstTime = addSaturated(times.getMillis(row), offsetMillis);
       long bucket = Math.floorDiv(firstTime, bucketMillis);
       starts[row] = count;
       keyRows[count] = row;
@@ -191,7 +198,7 @@ final class IntervalSide {
   private void removeRowsBelow(Slots slots, IntToLongFunction minTimes) {
     long[] inlineTimes = readInlineTimes(slots);
     for (int row = 0; row < slots.getCount(); row++) {
-      long minTime = minTimes.applyAsLong(row);
+      long minTime = Timestamps.fromMillisSaturated(timeType, minTimes.applyAsLong(row));
       RowList list = rows.findList(slots, row);
       if (list != null) {
         rowCount -= list.size();

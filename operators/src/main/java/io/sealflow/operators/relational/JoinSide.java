@@ -44,13 +44,19 @@ final class JoinSide {
   JoinSide(StateLayout layout, String name, List<Field> fields, Schema key, int listObject) {
     this.fields = fields;
     this.listObject = listObject;
-    keyIndexes = fields.stream().map(Field::name).mapToInt(key::indexOf).toArray();
+    keyIndexes = fields.stream().mapToInt(field -> findKeyIndex(key, field)).toArray();
     inlineColumns =
         IntStream.range(0, fields.size()).filter(index -> keyIndexes[index] < 0).toArray();
     hasInlineRow = layout.addFlag(InlineRow.PREFIX + name);
     mayHaveList = layout.addFlagSetIfMissing(InlineRow.PREFIX + name + " overflow");
     inlineRow =
         new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList());
+  }
+
+  /** Returns -1 unless {@code key} holds {@code field} with its whole precision. */
+  private static int findKeyIndex(Schema key, Field field) {
+    int index = key.indexOf(field.name());
+    return index >= 0 && key.getField(index).type() == field.type() ? index : -1;
   }
 
   void appendRows(Slots slots, Batch rows) {

@@ -4,6 +4,7 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchEncoder;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -161,6 +162,14 @@ public final class Rows {
     @Nullable LazyColumn[] extended = Arrays.copyOf(columns, columns.length + 1);
     extended[columns.length] = supplier == null ? null : new LazyColumn(supplier, null);
     return new Rows(rowCount, extended, arena);
+  }
+
+  /** Returns a view in which the timestamp column {@code index} is rounded down to milliseconds. */
+  public Rows roundToMillis(int index) {
+    @Nullable LazyColumn[] rounded = columns.clone();
+    rounded[index] =
+        new LazyColumn(() -> Timestamps.roundToMillis(getColumn(index), rowCount, arena), null);
+    return new Rows(rowCount, rounded, arena);
   }
 
   /** Materializes all columns. */

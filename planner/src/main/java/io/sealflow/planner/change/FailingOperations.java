@@ -42,7 +42,7 @@ final class FailingOperations {
       failures.addAll(describeFailures(operands.get(index), operandGuards));
     }
     boolean isTimeArithmetic =
-        expression.type() == FieldType.TIMESTAMP && !(expression instanceof Expression.Cast);
+        expression.type().isTimestamp() && !(expression instanceof Expression.Cast);
     if (ExpressionProperties.canNodeFail(expression) && !isTimeArithmetic) {
       failures.add(describeOperation(expression, guards));
     }

@@ -1,7 +1,6 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.analyzer.Coordination;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Release;
@@ -68,7 +67,7 @@ final class StageGrouper {
     List<String> gate = task.gate().stream().sorted().toList();
     List<String> keys =
         gate.stream()
-            .filter(name -> schema.getField(schema.indexOf(name)).type() != FieldType.TIMESTAMP)
+            .filter(name -> !schema.getField(schema.indexOf(name)).type().isTimestamp())
             .toList();
     return keys.isEmpty() ? gate : keys;
   }

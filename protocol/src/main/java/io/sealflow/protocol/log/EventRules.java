@@ -9,6 +9,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -38,6 +39,9 @@ public final class EventRules {
   public static int findInvalidRow(Field field, Column column, int fromRow, int toRow) {
     if (field.type() == FieldType.STRING) {
       return findInvalidString(field, column, fromRow, toRow);
+    }
+    if (field.type() == FieldType.TIMESTAMP_MICROS) {
+      return findInvalidTime(field, column, fromRow, toRow);
     }
     if (!hasBounds(field) && (field.optional() || column.nulls() == null)) {
       return toRow;
@@ -88,6 +92,9 @@ public final class EventRules {
     if (field.type() == FieldType.STRING) {
       return "field '" + field.name() + "' has an unpaired surrogate, which is not Unicode text";
     }
+    if (field.type() == FieldType.TIMESTAMP_MICROS) {
+      return "OVERFLOW: field '" + field.name() + "' " + Timestamps.RANGE_VIOLATION;
+    }
     if (field.type() == FieldType.TIMESTAMP) {
       return "OVERFLOW: field '%s' is %d ms, and a derived window of it would start below the least timestamp"
           .formatted(field.name(), column.values()[row]);
@@ -110,11 +117,11 @@ public final class EventRules {
     if (marks.isEmpty()) {
       return toRow;
     }
-    long[] times = seal.isTimed() ? columns.apply(seal.timeField()).values() : null;
+    Column times = seal.isTimed() ? columns.apply(seal.timeField()) : null;
     List<Column> keyColumns = marks.isUniform() ? List.of() : getKeyColumns(seal, columns);
     long maxSealedTime = marks.getMaxTime();
     for (int row = fromRow; row < toRow; row++) {
-      long time = times == null ? Long.MAX_VALUE : times[row];
+      long time = times == null ? Long.MAX_VALUE : times.getMillis(row);
       if (SealMap.isSealed(time, maxSealedTime)
           && SealMap.isSealed(time, marks.getTime(keyColumns, row))) {
         return row;
@@ -133,9 +140,8 @@ public final class EventRules {
           source.schema().getField(field).name() + "=" + columns.apply(field).getObject(row));
     }
     if (seal.isTimed()) {
-      long time = columns.apply(seal.timeField()).values()[row];
-      values.add(
-          source.schema().getField(seal.timeField()).name() + "=" + Instant.ofEpochMilli(time));
+      Instant time = columns.apply(seal.timeField()).getInstant(row);
+      values.add(source.schema().getField(seal.timeField()).name() + "=" + time);
     }
     long sealedTime = marks.getTime(getKeyColumns(seal, columns), row);
     return "partition (%s) of source '%s' is sealed%s"
@@ -143,6 +149,17 @@ public final class EventRules {
             String.join(", ", values),
             source.name(),
             sealedTime == SealMap.CLOSED ? "" : " before " + Instant.ofEpochMilli(sealedTime));
+  }
+
+  private static int findInvalidTime(Field field, Column column, int fromRow, int toRow) {
+    long[] micros = column.values();
+    boolean[] invalidNulls = field.optional() ? null : column.nulls();
+    for (int row = fromRow; row < toRow; row++) {
+      if (!Timestamps.isValidMicros(micros[row]) || (invalidNulls != null && invalidNulls[row])) {
+        return row;
+      }
+    }
+    return toRow;
   }
 
   private static int findInvalidString(Field field, Column column, int fromRow, int toRow) {

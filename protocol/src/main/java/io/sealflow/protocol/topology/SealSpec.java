@@ -60,7 +60,7 @@ public record SealSpec(
     Column times = batch.getColumn(timeField);
     long result = maxTime;
     for (int row = 0; row < batch.rowCount(); row++) {
-      long time = times.values()[row];
+      long time = times.getMillis(row);
       if (time > result && time <= nowMillis && !times.isNull(row) && isSaved.test(row)) {
         result = time;
       }

@@ -82,7 +82,7 @@ public final class SourceEvolution {
       throw createError(source, subject + "is no longer optional");
     }
     // The bound of a timestamp is not declared: it only keeps derived windows from overflowing.
-    if (field.type() != FieldType.TIMESTAMP
+    if (!field.type().isTimestamp()
         && !(includesBound(field, field.min(), previous.min())
             && includesBound(field, field.max(), previous.max()))) {
       throw createError(source, subject + "has a narrower min or max");

@@ -153,7 +153,7 @@ final class PivaraSample {
       case FLOAT64 -> random.nextInt(20) / 4.0;
       case BOOL -> random.nextBoolean();
       case STRING -> "text-" + random.nextInt(3);
-      case TIMESTAMP -> START_MILLIS + random.nextInt(SPAN_MILLIS);
+      case TIMESTAMP, TIMESTAMP_MICROS -> START_MILLIS + random.nextInt(SPAN_MILLIS);
     };
   }
 

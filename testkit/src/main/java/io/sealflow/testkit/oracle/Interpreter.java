@@ -181,7 +181,7 @@ record Interpreter(
       case STRING -> ValueText.formatValue(cast.operand().type(), value);
       case FLOAT64 -> (Object) (((Number) value).doubleValue() + 0.0);
       case BOOL -> (Object) ((Long) value != 0);
-      case INT64, TIMESTAMP -> (Object) Numbers.convertToLong(value);
+      case INT64, TIMESTAMP, TIMESTAMP_MICROS -> (Object) Numbers.convertToLong(value);
     };
   }
 

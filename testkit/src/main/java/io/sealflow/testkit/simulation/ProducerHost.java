@@ -70,7 +70,8 @@ final class ProducerHost {
         case ProducerInput.Send send -> {
           List<Tuple> rows = send.events().stream().map(event -> event.values).toList();
           yield producer
-              .sendBatch(send.firstSequence(), Tuple.buildBatch(producer.getSchema(), rows))
+              .sendBatch(
+                  send.firstSequence(), Tuple.buildBatch(producer.getSource().schema(), rows))
               .thenApply(result -> () -> input.recordOutcome(send, result));
         }
         case ProducerInput.Seal seal -> {

@@ -92,7 +92,7 @@ final class SinkReader {
   private void pollSink(String sink, SinkConsumer consumer) {
     try {
       for (SinkBatch batch; (batch = consumer.poll(Duration.ZERO)) != null; ) {
-        List<Tuple> delivered = Tuple.readBatch(batch.getRows());
+        List<Tuple> delivered = Tuple.readBatch(batch.getExactRows());
         checker.checkDelivery(sink, batch.getEntry(), delivered, getRows(sink).size());
         getRows(sink).addAll(delivered);
       }
