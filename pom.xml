@@ -16,6 +16,7 @@
     <module>simulator</module>
     <module>client</module>
     <module>storage</module>
+    <module>store</module>
     <module>operators</module>
     <module>verifier</module>
     <module>plan</module>
@@ -60,6 +61,7 @@
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-storage</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-plan</artifactId><version>${project.version}</version></dependency>

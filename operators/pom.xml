@@ -11,6 +11,7 @@
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-analyzer</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-protocol</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-store</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-examples</artifactId><scope>test</scope></dependency>

@@ -10,6 +10,7 @@
   <description>Shard replicas, output logs, checkpoints and the sequencer.</description>
   <dependencies>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-storage</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-store</artifactId></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -3,6 +3,7 @@ package io.sealflow.node;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.DurableFiles;
+import io.sealflow.protocol.env.FileMapping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -153,15 +154,34 @@ final class FileDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
-    return new OpenFile(
+    return new OpenFile(directory.resolve(name), callUnchecked(() -> openChannel(name)));
+  }
+
+  private FileChannel openChannel(String name) throws IOException {
+    return FileChannel.open(
         directory.resolve(name),
-        callUnchecked(
-            () ->
-                FileChannel.open(
-                    directory.resolve(name),
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE)));
+        StandardOpenOption.CREATE,
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE);
+  }
+
+  @Override
+  public FileMapping mapFile(String name) {
+    try (FileChannel channel = openChannel(name)) {
+      return new MappedFile(channel);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void linkFile(Disk source, String name, String newName) {
+    if (source instanceof FileDisk other && Files.exists(other.directory.resolve(name))) {
+      runUnchecked(
+          () -> Files.createLink(directory.resolve(newName), other.directory.resolve(name)));
+    } else {
+      Disk.super.linkFile(source, name, newName);
+    }
   }
 
   @Override

@@ -48,7 +48,9 @@ class ArchitectureTest {
   @Test
   void runtimeTakesItsCoordinationFromTheTopologyAlone() {
     checkIndependence(
-        new String[] {"protocol", "logclient", "storage", "controller", "worker", "client"},
+        new String[] {
+          "protocol", "logclient", "storage", "store", "controller", "worker", "client"
+        },
         "model",
         "analyzer",
         "planner",
@@ -70,7 +72,8 @@ class ArchitectureTest {
   void stateMachinesUseOnlyTheInjectedEnvironment() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPatterns("protocol", "logclient", "storage", "controller", "worker"))
+        .resideInAnyPackage(
+            toPatterns("protocol", "logclient", "storage", "store", "controller", "worker"))
         .and()
         .resideOutsideOfPackage("io.sealflow.controller.ratis..")
         .and()

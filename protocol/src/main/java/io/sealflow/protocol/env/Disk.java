@@ -1,5 +1,6 @@
 package io.sealflow.protocol.env;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -29,4 +30,24 @@ public interface Disk {
   void syncDirectory(Runnable onDurable);
 
   long getFreeBytes();
+
+  /** Maps the immutable file {@code name}, of less than 2 GiB. An absent file counts as empty. */
+  default FileMapping mapFile(String name) {
+    try (DiskFile file = openFile(name)) {
+      ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(0, bytes);
+      return () -> bytes.duplicate().clear();
+    }
+  }
+
+  /**
+   * Creates {@code newName} with the contents of the immutable file {@code name} of {@code source},
+   * as a hard link where that is possible. It is durable after a sync, as a written file is.
+   */
+  default void linkFile(Disk source, String name, String newName) {
+    try (FileMapping original = source.mapFile(name);
+        DiskFile copy = openFile(newName)) {
+      copy.write(0, original.getBytes());
+    }
+  }
 }

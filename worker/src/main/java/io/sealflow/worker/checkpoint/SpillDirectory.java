@@ -3,6 +3,7 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -43,6 +44,16 @@ final class SpillDirectory implements Disk {
     DiskFile file = directory.openFile(name);
     // No checkpoint lists a scratch file.
     return name.startsWith(MemoryBudget.SCRATCH_PREFIX) ? file : new RecordingFile(name, file);
+  }
+
+  @Override
+  public FileMapping mapFile(String name) {
+    return directory.mapFile(name);
+  }
+
+  @Override
+  public void linkFile(Disk source, String name, String newName) {
+    directory.linkFile(source, name, newName);
   }
 
   @Override

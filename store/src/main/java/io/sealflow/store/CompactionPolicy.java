@@ -1,0 +1,41 @@
+package io.sealflow.store;
+
+import java.util.List;
+
+/** Tiered compaction: chooses adjacent runs of similar size (journal/state-store.md). */
+final class CompactionPolicy {
+  /** More runs to a tier mean fewer rewrites of an entry, and more filters to test for a key. */
+  static final int MERGED_RUN_COUNT = 4;
+
+  /** Beyond this many runs, each write does some compaction. */
+  static final int MAX_RUN_COUNT = 16;
+
+  /** Exceeds the number of tiers, so that such compaction keeps up with the writes. */
+  static final int FORCED_BYTES_PER_WRITTEN_BYTE = 8;
+
+  private CompactionPolicy() {}
+
+  /**
+   * Returns the index from which {@code runs} should be merged, or their number.
+   *
+   * @param firstIdleIndex the first run after those of running compactions
+   */
+  static int findFirstInput(List<Run> runs, int firstIdleIndex) {
+    int firstInput = runs.size();
+    long newerEntryCount = 0;
+    long newerBytes = 0;
+    for (int index = runs.size() - 1; index >= firstIdleIndex; index--) {
+      Run run = runs.get(index);
+      // Newer runs may overwrite or delete all of the oldest, so its ratio bounds the wasted space.
+      int ratio = index == 0 ? 1 : MERGED_RUN_COUNT / 2;
+      if (runs.size() - index >= MERGED_RUN_COUNT
+          && (newerEntryCount >= ratio * run.getEntryCount()
+              || newerBytes >= ratio * run.getSizeBytes())) {
+        firstInput = index;
+      }
+      newerEntryCount += run.getEntryCount();
+      newerBytes += run.getSizeBytes();
+    }
+    return firstInput;
+  }
+}

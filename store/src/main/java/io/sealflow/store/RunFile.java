@@ -1,0 +1,114 @@
+package io.sealflow.store;
+
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.env.FileMapping;
+import io.sealflow.protocol.wire.Checksums;
+import java.nio.ByteBuffer;
+
+/**
+ * An immutable file of entries in key order. Its filter and its index stay in the page cache, so an
+ * open file takes no heap, and opening reads only the footer.
+ *
+ * <pre>
+ * file:   block... padding filter index footer
+ * block:  entry... checksum(4)                  CRC-32C, plus the block's index
+ * index:  (keyPrefix(16) position(4))...        of each block's first entry, then of the padding
+ * footer: blockCount(4) filterPosition(4) filterLineCount(4) entryCount(4) maxExpiryTime(8) checksum(4)
+ * </pre>
+ *
+ * <p>The index has no checksum, because {@link FileCursor} confirms each search by the blocks.
+ */
+final class RunFile {
+  static final int INDEX_ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  static final int FOOTER_BYTES = 5 * Integer.BYTES + Long.BYTES;
+
+  final String name;
+  final int sizeBytes;
+  final int blockCount;
+  final int entryCount;
+  final long maxExpiryTime;
+
+  /** The extents that refer to this file. */
+  int referenceCount;
+
+  /** Whether a manifest has listed the file, so that a checkpoint may need it. */
+  boolean isPublished;
+
+  private final FileMapping mapping;
+  private final ByteBuffer bytes;
+  private final int filterPosition;
+  private final int filterLineCount;
+  private final int indexPosition;
+
+  /** Takes over {@code mapping}. */
+  RunFile(String name, FileMapping mapping) {
+    this.name = name;
+    this.mapping = mapping;
+    bytes = mapping.getBytes();
+    sizeBytes = bytes.capacity();
+    int footerPosition = sizeBytes - FOOTER_BYTES;
+    if (footerPosition < 0
+        || bytes.getInt(sizeBytes - Integer.BYTES)
+            != Checksums.computeCrc32c(bytes, footerPosition, FOOTER_BYTES - Integer.BYTES)) {
+      mapping.close();
+      throw new CorruptFileException(name, Math.max(0, footerPosition));
+    }
+    ByteBuffer footer = bytes.slice(footerPosition, FOOTER_BYTES);
+    blockCount = footer.getInt();
+    filterPosition = footer.getInt();
+    filterLineCount = footer.getInt();
+    entryCount = footer.getInt();
+    maxExpiryTime = footer.getLong();
+    indexPosition = filterPosition + filterLineCount * BloomFilter.LINE_BYTES;
+  }
+
+  int getFilterPosition(long hash) {
+    return filterPosition + BloomFilter.getLine(hash, filterLineCount) * BloomFilter.LINE_BYTES;
+  }
+
+  /** Returns the byte at {@code position}, which loads its cache line. */
+  byte loadByte(int position) {
+    return bytes.get(position);
+  }
+
+  boolean mayContain(long hash) {
+    return BloomFilter.mayContain(
+        bytes, getFilterPosition(hash), BloomFilter.getLine(hash, filterLineCount), hash);
+  }
+
+  /** Compares the first 16 bytes of {@code key} with those of the first key of {@code block}. */
+  int compareWithBlock(Entry key, int block) {
+    int position = indexPosition + block * INDEX_ENTRY_BYTES;
+    return key.compareWords(bytes.getLong(position), bytes.getLong(position + Long.BYTES));
+  }
+
+  int getBlockPosition(int block) {
+    int entryPosition = indexPosition + block * INDEX_ENTRY_BYTES;
+    int position = bytes.getInt(entryPosition + 2 * Long.BYTES);
+    if (position < 0 || position > filterPosition) {
+      throw new CorruptFileException(name, entryPosition);
+    }
+    return position;
+  }
+
+  /** Replaces the contents of {@code target} by the verified entries of {@code block}. */
+  void readBlock(int block, WireWriter target) {
+    int position = getBlockPosition(block);
+    int length = getBlockPosition(block + 1) - position - Integer.BYTES;
+    target.reset();
+    if (length > 0) {
+      target.reserve(length);
+      bytes.get(position, target.getBuffer(), 0, length);
+    }
+    if (length <= 0
+        || bytes.getInt(position + length)
+            != Checksums.computeCrc32c(target.getBuffer(), 0, length) + block) {
+      throw new CorruptFileException(name, position);
+    }
+  }
+
+  FileMapping getMapping() {
+    return mapping;
+  }
+}
