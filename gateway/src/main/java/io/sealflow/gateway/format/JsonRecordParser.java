@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads records that are each one JSON object. An unknown key is ignored, unless it looks like a
- * misspelling of an optional field that the record lacks.
+ * misspelling of an optional field that the record lacks, or {@link NestedValues contains} one.
  */
 public final class JsonRecordParser {
   private static final JsonFactory JSON =
@@ -31,6 +31,7 @@ public final class JsonRecordParser {
 
   private final RowAssembler assembler;
   private final FieldNames names;
+  private final NestedValues nestedValues;
 
   /** The fewest fields of a schema under which the text may have been sent. */
   private final int minFieldCount;
@@ -40,6 +41,7 @@ public final class JsonRecordParser {
   // Of the record in progress.
   private final BitSet exactFields = new BitSet();
   private final List<String> misspeltKeys = new ArrayList<>();
+  private boolean hasNestedValues;
 
   /** Passes rows to {@code consumer} when a batch is full and at each {@link #flush}. */
   public JsonRecordParser(InputSchema schema, Consumer<ParsedRows> consumer) {
@@ -49,6 +51,7 @@ public final class JsonRecordParser {
   JsonRecordParser(RowAssembler assembler) {
     this.assembler = assembler;
     names = new FieldNames(assembler.getSchema());
+    nestedValues = new NestedValues(assembler, names);
     minFieldCount =
         assembler.earlierSchemas.stream()
             .mapToInt(Schema::size)
@@ -75,6 +78,10 @@ public final class JsonRecordParser {
         readMembers(parser);
         if (parser.nextToken() != null) {
           assembler.failRecord("text follows the JSON object");
+        } else if (hasNestedValues && nestedValues.hasAbsentOptionalField()) {
+          try (JsonParser secondPass = JSON.createParser(text)) {
+            nestedValues.checkRecord(secondPass);
+          }
         }
       }
     } catch (JsonProcessingException exception) {
@@ -107,10 +114,11 @@ public final class JsonRecordParser {
   private void readMembers(JsonParser parser) throws IOException {
     exactFields.clear();
     misspeltKeys.clear();
+    hasNestedValues = false;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       FieldNames.Match match = names.matchName(name);
       int field = match.field();
-      parser.nextToken();
+      hasNestedValues |= parser.nextToken().isStructStart();
       if (match.isExact() && !exactFields.get(field)) {
         exactFields.set(field);
         assembler.clearField(field);

@@ -220,6 +220,41 @@ class RecordInputTest {
         .contains(isRefused ? "'" + column + "' is no field" : "null");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"card": {"id": "c1"}}                   | /card/id
+          {"Card": {"ID": 7}}                      | /Card/ID
+          {"cards": [{"id": "c1"}]}                | /cards/0/id
+          {"after": {"card": {"id": "c1"}}}        | /after/card/id
+          {"data": {"card_id": "c1"}}              | /data/card_id
+          {"card": {"id": "c1"}, "card_id": null}  |
+          {"card_id": "c1", "card": {"id": "c2"}}  |
+          {"card": {"id": null, "brand": "visa"}}  |
+          {"merchant": {"id": 7, "cart_id": "c1"}} |
+          """)
+  void rejectsANestedValueOfAnAbsentOptionalField(String record, String expectedPath)
+      throws IOException {
+    Schema schema = Schema.of(Field.of("card_id", FieldType.STRING).withOptional(true));
+
+    RecordInput.readRecords(
+        new ByteArrayInputStream(record.getBytes(UTF_8)),
+        InputSchema.of(schema),
+        rows -> rejections.addAll(rows.rejections()));
+
+    if (expectedPath == null) {
+      assertThat(rejections).isEmpty();
+    } else {
+      assertThat(rejections)
+          .map(Rejection::reason)
+          .singleElement()
+          .asString()
+          .contains("card_id", "'" + expectedPath + "'");
+    }
+  }
+
   private void assertFailure(String text, String expectedMessage) {
     assertThatThrownBy(() -> convert(text.getBytes(ISO_8859_1)))
         .isInstanceOf(InputFormatException.class)
