@@ -13,6 +13,8 @@ from model import CLOSED, KEY_COUNT, OPEN, Event, Json
 
 REQUEST_TIMEOUT_SECONDS = 45
 RETRY_DELAY_SECONDS = 0.2
+POSITION_CHECK_PERIOD = 16
+SEAL_ALL = json.dumps({"before": "end"})
 
 
 def parse_time(text: str) -> int:
@@ -28,7 +30,8 @@ class Gateway:
         self._address = urlsplit(url).netloc
         self._context = ssl.create_default_context(cafile=credential_directory / "ca.pem")
         self._context.load_cert_chain(credential_directory / credential)
-        self._producer_paths: dict[int, str] = {}
+        # By handle, the producer's path and the parameters that name its session.
+        self._sessions: dict[int, tuple[str, dict[str, str]]] = {}
 
     def start_call(self, request: Json) -> Future[Json]:
         result: Future[Json] = Future()
@@ -52,7 +55,7 @@ class Gateway:
                 connection.request(method, path, body)
                 response = connection.getresponse()
                 content = response.read()
-                if b'"rejected"' in content or (response.status != 503 and b"PRODUCER_FENCED" not in content):
+                if b'"rejected"' in content or response.status != 503:
                     return content, response
             except (OSError, http.client.HTTPException):
                 pass
@@ -63,20 +66,41 @@ class Gateway:
     def _call_producer(self, request: Json) -> Json:
         if request["operation"] == "open":
             path = f"/v1/sources/{request['source']}/producers/{request['producer']}"
-            self._producer_paths[request["handle"]] = path
             progress = json.loads(self._send_request("PUT", path)[0])
+            # Earlier releases return no token.
+            session = {"session": progress["session"]} if "session" in progress else {}
+            if session:
+                self._check_delayed_requests(path, progress["next_sequence"])
+            self._sessions[request["handle"]] = (path, session)
             sealed_times = [parse_time(progress["sealed_before"])] * KEY_COUNT
             return {"last_saved": progress["next_sequence"] - 1, "sealed_times": sealed_times}
-        path = self._producer_paths[request["handle"]]
+        path, session = self._sessions[request["handle"]]
         if request["operation"] == "send":
             first = request["first_sequence"]
             body = "\n".join(json.dumps(dict(zip(Event._fields, row, strict=False))) for row in request["rows"])
-            outcome = json.loads(self._send_request("POST", f"{path}/events?first_sequence={first}", body)[0])
+            query = urlencode({"first_sequence": first, **session})
+            outcome = json.loads(self._send_request("POST", f"{path}/events?{query}", body)[0])
+            if session and not outcome["rejected"] and first % POSITION_CHECK_PERIOD == 0:
+                self._check_position(path, outcome["next_sequence"])
             return {"refusals": [[first + row["line"] - 1, row["code"]] for row in outcome["rejected"]]}
         if request["operation"] == "seal":
             before = "end" if request["before"] == CLOSED else request["before"]
-            self._send_request("POST", f"{path}/seal", json.dumps({"before": before}))
+            self._send_request("POST", f"{path}/seal?{urlencode(session)}", json.dumps({"before": before}))
         return {}
+
+    def _check_delayed_requests(self, path: str, next_sequence: int) -> None:
+        """After an opening, requests of the previous session and those without a token must be refused."""
+        previous_sessions = [session for other_path, session in self._sessions.values() if other_path == path][-1:]
+        for session in ({}, *previous_sessions):
+            content, response = self.send_until_answered("POST", f"{path}/seal?{urlencode(session)}", SEAL_ALL)
+            if response.status != 409:
+                raise RuntimeError(f"a seal of the outdated session {session} returned {response.status}: {content!r}")
+        self._check_position(path, next_sequence)
+
+    def _check_position(self, path: str, min_next_sequence: int) -> None:
+        position = json.loads(self._send_request("GET", path)[0])
+        if position["next_sequence"] < min_next_sequence:
+            raise RuntimeError(f"GET {path} returned {position} after the next_sequence {min_next_sequence}")
 
     def _send_request(self, method: str, path: str, body: str | None = None) -> tuple[bytes, http.client.HTTPResponse]:
         content, response = self.send_until_answered(method, path, body)

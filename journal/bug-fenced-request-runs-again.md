@@ -1,5 +1,7 @@
 # A gateway ran a fenced request again
 
+[Session tokens](session-tokens.md) have since replaced all of these fixes and their tests.
+
 Case: fenced-http-request-is-executed-again, from an independent, model-run test of the clients.
 
 A request waited in a paused gateway. Its client opened the name elsewhere, learnt that the events were unsaved, and sent them under

@@ -2,7 +2,7 @@
 
 **Cases.** `session-keeps-unrounded-seals-after-rule-switch` and `readded-source-keeps-old-seal-zone`, found by an independent, model-run test of [the fix for changed zones](bug-changed-seal-zone.md).
 
-**Partly open.**
+[Session tokens](session-tokens.md) have since replaced this fix, and closed what it left open.
 
 **Symptom.** A seal within a local day closes part of that day, so its later events get `WINDOW_SEALED`. The session was opened before an upgrade's switch of rules, or was silent while its source was removed and added with another zone.
 

@@ -31,7 +31,6 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.Replication;
-import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;
@@ -314,9 +313,10 @@ public final class AdminClient {
         .thenApply(text -> text.isEmpty() ? Optional.empty() : Optional.of(Cursor.parse(text)));
   }
 
-  /** Returns how long ago {@code producer} was last opened, at least. */
-  public CompletableFuture<LogRequests.OpeningAges> getOpeningAges(String source, String producer) {
-    return sendCall(new LogRequests.GetOpeningAges(source, producer));
+  /** Returns what {@code producer} has saved and sealed, without fencing its session. */
+  public CompletableFuture<ProducerRequests.ProducerPosition> getProducerPosition(
+      String source, String producer) {
+    return sendCall(new ProducerRequests.GetProducerPosition(source, producer));
   }
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */

@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -50,6 +51,11 @@ final class BufferedProducer implements Producer {
   @Override
   public long getSessionId() {
     return session.getId();
+  }
+
+  @Override
+  public SessionToken getSessionToken() {
+    return session.getToken();
   }
 
   @Override

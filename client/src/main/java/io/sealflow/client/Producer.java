@@ -2,6 +2,7 @@ package io.sealflow.client;
 
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
@@ -38,6 +39,9 @@ public interface Producer extends AutoCloseable {
 
   /** Returns the random id under which the controllers know this session. */
   long getSessionId();
+
+  /** Returns the token with which HTTP requests can continue this session. */
+  SessionToken getSessionToken();
 
   /** Returns null unless the ingest nodes gave no credit at the last commit or periodic check. */
   @Nullable Backpressure findBackpressure();

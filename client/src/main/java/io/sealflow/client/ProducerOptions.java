@@ -1,7 +1,7 @@
 package io.sealflow.client;
 
 import java.time.Duration;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param isInputImmutable whether a sequence number always stands for the same event, or for none
  * @param owner must match if the name is {@link AdminClient#reserveProducer reserved}
  * @param hasCreditTimeout whether {@code timeout} also limits a wait for disk space
- * @param continuationCheck see {@link #withContinuationCheck}
- * @param isProxied see {@link #withProxiedSession}
- * @param requiresMembership see {@link #withRequiredMembership}
  */
 public record ProducerOptions(
     String source,
@@ -30,10 +27,7 @@ public record ProducerOptions(
     boolean hasSessionTimeout,
     boolean isInputImmutable,
     @Nullable String owner,
-    boolean hasCreditTimeout,
-    @Nullable BiPredicate<Duration, Duration> continuationCheck,
-    boolean isProxied,
-    boolean requiresMembership) {
+    boolean hasCreditTimeout) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -71,96 +65,32 @@ public record ProducerOptions(
         true,
         false,
         null,
-        true,
-        null,
-        false,
-        false);
+        true);
   }
 
   public ProducerOptions withAutoSeal(AutoSeal mode, Duration lateness) {
-    return new ProducerOptions(
-        source,
-        name,
-        mode,
-        lateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(
+        copy -> {
+          copy.autoSeal = mode;
+          copy.allowedLateness = lateness;
+        });
   }
 
   public ProducerOptions withMaxBufferedEvents(int eventCount) {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        eventCount,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.maxBufferedEvents = eventCount);
   }
 
   public ProducerOptions withTimeout(Duration newTimeout) {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        newTimeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.timeout = newTimeout);
   }
 
   public ProducerOptions withOwner(String newOwner) {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        newOwner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.owner = newOwner);
   }
 
   /** Keeps windows open for a successor however long it takes; for input that can be replayed. */
   public ProducerOptions withoutSessionTimeout() {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        false,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.hasSessionTimeout = false);
   }
 
   /**
@@ -169,99 +99,49 @@ public record ProducerOptions(
    * unknown outcome.
    */
   public ProducerOptions withImmutableInput() {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        true,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.isInputImmutable = true);
   }
 
   /** Lets events wait for disk space however long it takes. */
   public ProducerOptions withoutCreditTimeout() {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        false,
-        continuationCheck,
-        isProxied,
-        requiresMembership);
+    return copyWith(copy -> copy.hasCreditTimeout = false);
   }
 
-  /**
-   * For a gateway, which starts a session to continue the work of a client that has opened the name
-   * elsewhere. The session fails to open, and fences nothing, unless {@code check} accepts two
-   * lower bounds: of the time since the name was last opened without this option, and since it was
-   * last opened at all.
-   */
-  public ProducerOptions withContinuationCheck(BiPredicate<Duration, Duration> check) {
+  private ProducerOptions copyWith(Consumer<Builder> change) {
+    Builder copy = new Builder(this);
+    change.accept(copy);
     return new ProducerOptions(
         source,
         name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        check,
-        isProxied,
-        requiresMembership);
+        copy.autoSeal,
+        copy.allowedLateness,
+        copy.maxBufferedEvents,
+        copy.timeout,
+        copy.hasSessionTimeout,
+        copy.isInputImmutable,
+        copy.owner,
+        copy.hasCreditTimeout);
   }
 
-  /**
-   * For a gateway, which holds a session after its client's last request. The controllers then take
-   * only appends, and not the open session, as evidence of a long-lived producer.
-   */
-  public ProducerOptions withProxiedSession() {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        true,
-        requiresMembership);
-  }
+  private static final class Builder {
+    AutoSeal autoSeal;
+    Duration allowedLateness;
+    int maxBufferedEvents;
+    Duration timeout;
+    boolean hasSessionTimeout;
+    boolean isInputImmutable;
+    @Nullable String owner;
+    boolean hasCreditTimeout;
 
-  /** Makes the opening fail, instead of joining, if the name is no member or is being removed. */
-  public ProducerOptions withRequiredMembership() {
-    return new ProducerOptions(
-        source,
-        name,
-        autoSeal,
-        allowedLateness,
-        maxBufferedEvents,
-        timeout,
-        hasSessionTimeout,
-        isInputImmutable,
-        owner,
-        hasCreditTimeout,
-        continuationCheck,
-        isProxied,
-        true);
+    Builder(ProducerOptions options) {
+      autoSeal = options.autoSeal;
+      allowedLateness = options.allowedLateness;
+      maxBufferedEvents = options.maxBufferedEvents;
+      timeout = options.timeout;
+      hasSessionTimeout = options.hasSessionTimeout;
+      isInputImmutable = options.isInputImmutable;
+      owner = options.owner;
+      hasCreditTimeout = options.hasCreditTimeout;
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
@@ -28,6 +29,7 @@ final class ProducerSession {
 
   private final EventLoop loop;
   private final ProducerOptions options;
+  private final boolean isProxied;
   private final Source source;
   private final QuorumWriter writer;
   private final RequestBuffer buffer;
@@ -59,11 +61,13 @@ final class ProducerSession {
   ProducerSession(
       EventLoop loop,
       ProducerOptions options,
+      boolean isProxied,
       QuorumWriter writer,
       ReplayMemory replayMemory,
       Consumer<ProducerSession> onRequestsAvailable) {
     this.loop = loop;
     this.options = options;
+    this.isProxied = isProxied;
     this.writer = writer;
     this.replayMemory = replayMemory;
     source = writer.getSource();
@@ -81,6 +85,10 @@ final class ProducerSession {
 
   long getId() {
     return writer.getWriterId();
+  }
+
+  SessionToken getToken() {
+    return writer.getSessionToken();
   }
 
   RequestBuffer getBuffer() {
@@ -163,7 +171,7 @@ final class ProducerSession {
   /** Returns how long the oldest request that is not appended has waited, or 0 if there is none. */
   long getCreditWaitNanos() {
     Backpressure current = backpressure;
-    if (options.isProxied() && current != null) {
+    if (isProxied && current != null) {
       // A gateway's requests wait for credit outside the session.
       return current.duration().toNanos();
     }

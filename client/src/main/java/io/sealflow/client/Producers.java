@@ -10,6 +10,7 @@ import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogRequests;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,13 +51,18 @@ public final class Producers {
     this.writers = writers;
   }
 
+  /** As {@link #open(ProducerOptions, SessionStart)}, in a new epoch. */
+  public CompletableFuture<Producer> open(ProducerOptions options) {
+    return open(options, SessionStart.OPENING);
+  }
+
   /**
    * Joins the source's producer set, fences and recovers any earlier session of the same name, and
    * starts a new one. May be called from any thread.
    */
-  public CompletableFuture<Producer> open(ProducerOptions options) {
+  public CompletableFuture<Producer> open(ProducerOptions options, SessionStart start) {
     CompletableFuture<Producer> future = new CompletableFuture<>();
-    loop.execute(() -> openings.add(new Opening(options, future)));
+    loop.execute(() -> openings.add(new Opening(options, start, future)));
     return future;
   }
 
@@ -143,40 +148,27 @@ public final class Producers {
   /** Opens a writer, and then passes its progress to the session. */
   private final class Opening implements LogWriter.Listener {
     private final ProducerOptions options;
+    private final LogRequests.JoinSource request;
     private final CompletableFuture<Producer> future;
     private final QuorumWriter writer;
     private final EventLoop.Timer timeout;
     private @Nullable ProducerSession session;
 
-    Opening(ProducerOptions options, CompletableFuture<Producer> future) {
+    Opening(ProducerOptions options, SessionStart start, CompletableFuture<Producer> future) {
       this.options = options;
       this.future = future;
-      writer =
-          writers.openProducerWriter(
-              new LogRequests.JoinSource(
-                  options.source(),
-                  options.name(),
-                  options.hasSessionTimeout(),
-                  options.owner(),
-                  options.continuationCheck() != null,
-                  options.isProxied(),
-                  options.requiresMembership()),
-              this);
+      request =
+          new LogRequests.JoinSource(
+              options.source(),
+              options.name(),
+              options.hasSessionTimeout(),
+              options.owner(),
+              start);
+      writer = writers.openProducerWriter(request, this);
       String reason =
           "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"
               .formatted(options.timeout().toMillis());
       timeout = loop.schedule(options.timeout(), () -> onFenced(reason));
-    }
-
-    @Override
-    public @Nullable String findOpeningViolation(LogRequests.LogDescription description) {
-      BiPredicate<Duration, Duration> check = options.continuationCheck();
-      return check == null
-              || check.test(
-                  Duration.ofNanos(description.openingAgeNanos()),
-                  Duration.ofNanos(description.joinAgeNanos()))
-          ? null
-          : "the request may have been sent before the name was last opened; repeat the request";
     }
 
     @Override
@@ -189,7 +181,8 @@ public final class Producers {
       }
       finishOpening();
       ProducerSession opened =
-          new ProducerSession(loop, options, writer, replayMemory, Producers.this::markReady);
+          new ProducerSession(
+              loop, options, request.isProxied(), writer, replayMemory, Producers.this::markReady);
       session = opened;
       sessions.add(opened);
       if (ticker == null) {
@@ -218,11 +211,20 @@ public final class Producers {
         session.end(Code.PRODUCER_FENCED, reason);
         return;
       }
+      failOpening(Code.OPEN_FAILED, reason);
+    }
+
+    @Override
+    public void onSuperseded(String reason) {
+      failOpening(Code.PRODUCER_FENCED, reason);
+    }
+
+    private void failOpening(Code code, String reason) {
       finishOpening();
       writer.close();
       future.completeExceptionally(
           new ProducerException(
-              Code.OPEN_FAILED,
+              code,
               "producer '%s' of source '%s': %s"
                   .formatted(options.name(), options.source(), reason)));
     }

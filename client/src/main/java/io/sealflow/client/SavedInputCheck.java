@@ -1,7 +1,5 @@
 package io.sealflow.client;
 
-import static io.sealflow.protocol.id.Replication.QUORUM;
-
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.AdminRequests.SourceLogStatus;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -114,21 +112,13 @@ final class SavedInputCheck {
         .forEach(report -> marksOffsets.merge(log, report.marksOffset(), Math::max));
   }
 
-  /**
-   * Each acknowledged entry is on two voters. As in a recovery, a voter that may have lost entries
-   * counts only if all voters answer.
-   */
   private static boolean coversAcknowledgedEntries(
       WrittenLog.Segment segment, Map<Integer, SourceLogStatus> reports) {
-    List<Integer> voters =
-        segment.replicas().stream()
-            .filter(WrittenLog.Replica::isVoter)
-            .map(WrittenLog.Replica::nodeId)
-            .toList();
+
     long intactCount =
         reports.values().stream()
             .filter(report -> report.intactSegment() == segment.number())
             .count();
-    return intactCount > voters.size() - QUORUM || reports.keySet().containsAll(voters);
+    return segment.isCoveredBy(reports.keySet(), intactCount);
   }
 }

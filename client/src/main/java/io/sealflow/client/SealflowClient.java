@@ -10,6 +10,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.wire.Principal;
@@ -134,11 +135,21 @@ public final class SealflowClient implements AutoCloseable {
     return client;
   }
 
-  /** Opens a producer session, as {@link Producers#open} describes. */
+  /**
+   * Joins the source's producer set, and starts a session that fences all earlier ones of its name.
+   */
   public CompletableFuture<Producer> openProducer(ProducerOptions options) {
+    return openProducer(options, SessionStart.OPENING);
+  }
+
+  /**
+   * As {@link #openProducer(ProducerOptions)}, for gateways and connectors. Fails with {@code
+   * PRODUCER_FENCED}, and fences nothing, if {@code start} names an outdated epoch.
+   */
+  public CompletableFuture<Producer> openProducer(ProducerOptions options, SessionStart start) {
     return producerOpenings.trackResult(
         submit(() -> getService(Producers.class, this::createProducers))
-            .thenCompose(producers -> producers.open(options)));
+            .thenCompose(producers -> producers.open(options, start)));
   }
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */

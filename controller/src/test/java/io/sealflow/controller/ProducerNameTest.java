@@ -9,6 +9,7 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
@@ -99,7 +100,8 @@ class ProducerNameTest {
         cluster.waitFor(
             cluster
                 .connect(cluster.simulation.addClient())
-                .openProducer(ProducerOptions.of(SOURCE, "successor").withProxiedSession()));
+                .openProducer(
+                    ProducerOptions.of(SOURCE, "successor"), new SessionStart.Continuation(null)));
     for (int round = 0; round < 3; round++) {
       cluster.waitFor(successor.send(List.of(1L, 5L)));
       cluster.runForSeconds(6);

@@ -4,6 +4,7 @@ import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.log.SessionStart;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,7 +20,7 @@ class RequiredMembershipTest {
     var admin = client.getAdminClient();
     ProducerOptions options = ProducerOptions.of(SOURCE, "old-0").withoutSessionTimeout();
     cluster.waitFor(client.openProducer(options)).abort();
-    cluster.waitFor(client.openProducer(options.withRequiredMembership())).abort();
+    cluster.waitFor(client.openProducer(options, new SessionStart.Opening(true))).abort();
 
     var log = cluster.getMetadata().getProducers(0).getLast().getLog();
     long epoch = cluster.getMetadata().getWrittenLog(log).epoch();
@@ -28,7 +29,7 @@ class RequiredMembershipTest {
     if (isRemovalCommitted) {
       cluster.waitFor(removal);
     }
-    var opening = client.openProducer(options.withRequiredMembership());
+    var opening = client.openProducer(options, new SessionStart.Opening(true));
 
     String error = cluster.waitFor(opening.handle((_, failure) -> String.valueOf(failure)));
     assertThat(error).contains("has been removed");

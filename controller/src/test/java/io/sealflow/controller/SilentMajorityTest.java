@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
@@ -215,8 +216,11 @@ class SilentMajorityTest {
   private List<Producer> openGatewaySessions() {
     var gateway = cluster.connect(cluster.simulation.addClient());
     return Stream.of("http-1", "http-2", "http-3")
-        .map(name -> ProducerOptions.of(SimulatedControlPlane.SOURCE, name).withProxiedSession())
-        .map(options -> cluster.waitFor(gateway.openProducer(options)))
+        .map(name -> ProducerOptions.of(SimulatedControlPlane.SOURCE, name))
+        .map(
+            options ->
+                cluster.waitFor(
+                    gateway.openProducer(options, new SessionStart.ProxiedOpening(null))))
         .toList();
   }
 

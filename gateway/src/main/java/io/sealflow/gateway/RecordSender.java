@@ -1,5 +1,7 @@
 package io.sealflow.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.client.EarlierDefinition;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
@@ -214,12 +216,24 @@ public final class RecordSender implements Consumer<ParsedRows> {
         sequence <= previousLastSequence && sequence < endSequence
             ? producer.findEarlierDefinition(sequence)
             : null;
-    if (earlier == null
-        || rejection.code().equals(ProducerException.Code.OUTCOME_UNKNOWN.name())
-        || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
-        || (!earlier.hasOtherFormats() && earlier.schema().size() == producer.getSchema().size())) {
-      reportRejection(rejection, null);
-    } else if (earlier.outcome() == EarlierDefinition.Outcome.SAVED) {
+    // An earlier release may have accepted the text, too.
+    boolean isSaved =
+        sequence <= previousLastSequence
+            && sequence < endSequence
+            && producer.isRangeSaved(sequence, sequence);
+    boolean isDefinitionIrrelevant =
+        earlier == null
+            || rejection.code().equals(ProducerException.Code.OUTCOME_UNKNOWN.name())
+            || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
+            || (!earlier.hasOtherFormats()
+                && earlier.schema().size() == producer.getSchema().size());
+    if (isDefinitionIrrelevant && !(isSaved && isInputImmutable)) {
+      String note =
+          isSaved ? ". An event is already saved under its sequence number " + sequence : "";
+      reportRejection(
+          new Rejection(rejection.line(), rejection.code(), rejection.reason() + note), null);
+    } else if (isDefinitionIrrelevant
+        || requireNonNull(earlier).outcome() == EarlierDefinition.Outcome.SAVED) {
       lastLine = Math.max(lastLine, rejection.line());
       duplicateCount++;
     } else {

@@ -13,6 +13,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -84,19 +85,37 @@ class ChangedSealWindowTest {
   }
 
   @Test
-  void producerThatOpensDuringARuleUpgradeRoundsItsSeals() {
+  void sessionFromBeforeARuleSwitchCannotSealAfterIt() {
     Simulation simulation = new Simulation(1);
     SealflowClient client = deployBundle(simulation, planBundle(PIPELINE, RuleVersion.V2));
-    simulation.getNodes().forEach(SimulatedNode::restart);
     long noonMillis = Instant.parse("2025-12-30T17:00:00Z").toEpochMilli();
+    ProducerOptions options = ProducerOptions.of("events", "0");
+    Producer outdated = simulation.runUntilDone(client.openProducer(options), TIMEOUT);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    while (!hasSealWindow(simulation, client)) {
+      simulation.runFor(Duration.ofMillis(5));
+    }
 
-    Producer producer =
-        simulation.runUntilDone(client.openProducer(ProducerOptions.of("events", "0")), TIMEOUT);
+    assertThatThrownBy(() -> simulation.runUntilDone(outdated.seal(noonMillis + 60_000), TIMEOUT))
+        .hasMessageContainingAll("PRODUCER_FENCED", "changed the window");
+    var continuation = new SessionStart.Continuation(outdated.getSessionToken());
+    assertThatThrownBy(
+            () -> simulation.runUntilDone(client.openProducer(options, continuation), TIMEOUT))
+        .hasMessageContainingAll("PRODUCER_FENCED", "changed the window");
+
+    Producer producer = simulation.runUntilDone(client.openProducer(options), TIMEOUT);
     simulation.runUntilDone(producer.seal(noonMillis + 60_000), TIMEOUT);
-
     assertThatCode(() -> simulation.runUntilDone(producer.send(List.of(noonMillis)), TIMEOUT))
         .doesNotThrowAnyException();
-    assertThat(producer.getSource().seal().window()).isNotNull();
+  }
+
+  private static boolean hasSealWindow(Simulation simulation, SealflowClient client) {
+    Topology topology =
+        simulation
+            .runUntilDone(client.getAdminClient().getStatus(), TIMEOUT)
+            .requireDeployment()
+            .topology();
+    return topology.sources().getFirst().seal().window() != null;
   }
 
   private static SealflowClient deployBundle(Simulation simulation, Bundle bundle) {

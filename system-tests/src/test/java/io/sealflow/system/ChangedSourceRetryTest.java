@@ -189,9 +189,11 @@ class ChangedSourceRetryTest {
           .containsExactly("INVALID_EVENT", "OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN");
       assertThat(produceFile("extended")).startsWith("0 saved, 2 already saved, 1 rejected");
       String producers = "/v1/sources/extended/producers/";
-      for (String name : List.of("http", "unused")) {
-        String path = producers + name + "/events?first_sequence=4";
-        assertThat(gateway.post(path, INPUTS.get("extended")).status()).isEqualTo(400);
+      for (String path :
+          List.of(
+              gateway.openSession(producers + "http").events(),
+              producers + "unused/events?first_sequence=")) {
+        assertThat(gateway.post(path + 4, INPUTS.get("extended")).status()).isEqualTo(400);
       }
       assertThat(gateway.get(producers + "unused").body()).contains("\"member\":false");
     }
@@ -295,9 +297,9 @@ class ChangedSourceRetryTest {
   /** Sends in a new session, and returns the codes of the rejections. */
   private static List<String> postInput(GatewayClient gateway, String source) throws Exception {
     String path = "/v1/sources/" + source + "/producers/http";
-    assertThat(gateway.send("PUT", path, "").status()).isEqualTo(200);
+
     return gateway
-        .post(path + "/events?first_sequence=0", INPUTS.get(source))
+        .post(gateway.openSession(path).events() + 0, INPUTS.get(source))
         .parseBody()
         .required("rejected")
         .findValuesAsText("code");

@@ -8,7 +8,6 @@ import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,25 +117,6 @@ class DelayedRequestTest {
 
     assertThat(delayed.send("DELETE", SUBSCRIPTION, "").status()).isEqualTo(200);
     assertThat(hasSubscription()).isFalse();
-  }
-
-  @Test
-  void requestThatRenumberedEventsHaveOvertakenSavesNothing() throws Exception {
-    assertThat(successor.get(PRODUCER).body()).contains("\"next_sequence\":1");
-    assertThat(successor.post(EVENTS + 1, formatEvents(2)).status()).isEqualTo(200);
-
-    int status = delayed.post(EVENTS + 1, formatEvents(1, 2)).status();
-
-    assertThat(pipeline.readDrained("events")).map(List::getFirst).containsExactly(0L, 2L);
-    assertThat(status).isEqualTo(503);
-  }
-
-  @Test
-  void partlySavedRequestIsCompletedAfterAGet() throws Exception {
-    assertThat(successor.get(PRODUCER).status()).isEqualTo(200);
-
-    assertThat(delayed.post(EVENTS + 0, formatEvents(0, 1)).body())
-        .startsWith("{\"saved\":1,\"duplicates\":1,");
   }
 
   private static String formatEvents(int... ids) {

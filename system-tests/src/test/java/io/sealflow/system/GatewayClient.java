@@ -1,5 +1,7 @@
 package io.sealflow.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sealflow.protocol.env.NodeSpec;
@@ -19,6 +21,9 @@ final class GatewayClient {
     }
   }
 
+  /** The paths of the requests in one session; that of events lacks the first sequence number. */
+  record SessionPaths(String events, String seal) {}
+
   private final URI url;
   private final HttpClient client;
 
@@ -28,6 +33,15 @@ final class GatewayClient {
         HttpClient.newBuilder()
             .sslContext(Credential.read(credentialFile).createJdkContext())
             .build();
+  }
+
+  /** Opens the producer at {@code producerPath} with a PUT. */
+  SessionPaths openSession(String producerPath) throws IOException, InterruptedException {
+    Reply reply = send("PUT", producerPath, "");
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    String query = "?session=" + reply.parseBody().required("session").asText();
+    return new SessionPaths(
+        producerPath + "/events" + query + "&first_sequence=", producerPath + "/seal" + query);
   }
 
   Reply get(String path) throws IOException, InterruptedException {

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
-import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
@@ -257,13 +256,13 @@ class GatewayLimitsTest {
     assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
 
     addChannelField();
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
+    String events = admin.openSession(PRODUCER).events();
 
-    assertThat(admin.post(EVENTS + 0, body + body).body())
+    assertThat(admin.post(events + 0, body + body).body())
         .startsWith("{\"saved\":1,\"duplicates\":1,");
-    Reply changed = admin.post(EVENTS + 0, body.replace("\"id\":1", "\"id\":1,\"first\":\"a\""));
+    Reply changed = admin.post(events + 0, body.replace("\"id\":1", "\"id\":1,\"first\":\"a\""));
     assertThat(changed.body()).contains("SEQUENCE_CONFLICT", "\"next_sequence\":2");
-    assertThat(admin.post(EVENTS + 1, body.replace("pos", "web")).status()).isEqualTo(409);
+    assertThat(admin.post(events + 1, body.replace("pos", "web")).status()).isEqualTo(409);
   }
 
   @Test
@@ -342,114 +341,12 @@ class GatewayLimitsTest {
   }
 
   @Test
-  void doesNotRepeatARequestThatWasFencedWhileItWaited() throws Exception {
-    String body = createRecord("first", 1);
-    assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
-    pipeline.getNodeIds(NodeRole.INGEST).forEach(pipeline.cluster::kill);
-    Socket abandoned = startUpload(adminFile, 2 * body.length());
-    abandoned.getOutputStream().write((body + body).getBytes(UTF_8));
-    Thread.sleep(3000);
-    pipeline.cluster.pause(gateway.id());
-    pipeline.getNodeIds(NodeRole.INGEST).forEach(pipeline.cluster::restart);
-    assertThat(pipeline.openProducers("events", 1).getFirst().getLastSavedSequence()).isZero();
-
-    pipeline.cluster.resume(gateway.id());
-
-    assertThat(readStatusLine(abandoned)).isEqualTo("HTTP/1.1 503");
-    assertThat(pipeline.readDrained("events")).hasSize(1);
-  }
-
-  @Test
-  void refusesRequestsThatWereSentBeforeTheNameWasOpenedElsewhere() throws Exception {
-    String body = createRecord("first", 1);
-    assertThat(admin.post(EVENTS + 0, body).status()).isEqualTo(200);
-    Socket first = startUpload(adminFile, 2 * body.length());
-    Socket second = startUpload(adminFile, 2 * body.length());
-    Producer successor = pipeline.openProducers("events", 1).getFirst();
-
-    first.getOutputStream().write((body + body).getBytes(UTF_8));
-    assertThat(readStatusLine(first)).isEqualTo("HTTP/1.1 503");
-    assertThat(successor.send(0, List.of(1L, "x")).join()).isZero();
-
-    // A later request gives the gateway a session that is not fenced.
-    assertThat(new GatewayClient(gateway, adminFile).post(EVENTS + 0, body).status())
-        .isEqualTo(200);
-    second.getOutputStream().write((body + body).getBytes(UTF_8));
-    assertThat(readStatusLine(second)).isEqualTo("HTTP/1.1 503");
-    assertThat(pipeline.readDrained("events")).hasSize(1);
-  }
-
-  @Test
-  void refusesARequestThatWasSentBeforeAPutAtTheSameGateway() throws Exception {
-    String body = createRecord("first", 1);
-    Socket delayed = startUpload(adminFile, body.length());
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
-
-    delayed.getOutputStream().write(body.getBytes(UTF_8));
-
-    assertThat(readStatusLine(delayed)).isEqualTo("HTTP/1.1 503");
-    assertThat(admin.post(EVENTS + 0, createRecord("second", 1)).body()).contains("\"saved\":1");
-  }
-
-  @Test
-  void refusesARequestThatAPauseMayHaveDelayedBeyondAGet() throws Exception {
-    String body = createRecord("first", 1);
-    GatewayClient idle = new GatewayClient(gateway, adminFile);
-    assertThat(idle.post(EVENTS + 0, body).status()).isEqualTo(200);
-    pipeline.cluster.pause(gateway.id());
-    Thread.sleep(1000);
-    pipeline.cluster.resume(gateway.id());
-    assertThat(admin.get(PRODUCER).body()).contains("\"next_sequence\":1");
-
-    assertThat(idle.post(EVENTS + 1, body).status()).isEqualTo(503);
-    assertThat(idle.post(EVENTS + 1, body).body()).contains("\"saved\":1");
-  }
-
-  @Test
-  void refusesADelayedRequestWithoutAddingItsProducerAgain() throws Exception {
-    String body = createRecord("first", 1);
-    Socket delayed = startUpload(adminFile, body.length());
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
-    pipeline.client.getAdminClient().removeProducer("events", "0").join();
-
-    delayed.getOutputStream().write(body.getBytes(UTF_8));
-
-    assertThat(readStatusLine(delayed)).isEqualTo("HTTP/1.1 503");
-    assertThat(admin.get(PRODUCER).body()).contains("\"member\":false");
-  }
-
-  @Test
-  void refusesAPutThatAPauseMayHaveDelayedBeyondAnOpening() throws Exception {
-    assertThat(admin.get(PRODUCER).status()).isEqualTo(200);
-    pipeline.cluster.pause(gateway.id());
-    Producer successor = pipeline.openProducers("events", 1).getFirst();
-    Thread.sleep(1000);
-    pipeline.cluster.resume(gateway.id());
-
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(503);
-    assertThat(successor.send(List.of(1L)).join()).isZero();
-  }
-
-  @Test
-  void savesASlowUploadThatAGetHasOvertaken() throws Exception {
-    String body = createRecord("first", 1);
-    assertThat(admin.send("PUT", PRODUCER, "").status()).isEqualTo(200);
-    Socket upload = startUpload(adminFile, body.length());
-    Thread.sleep(2100);
-    assertThat(admin.get(PRODUCER).status()).isEqualTo(200);
-
-    upload.getOutputStream().write(body.getBytes(UTF_8));
-
-    assertThat(readStatusLine(upload)).isEqualTo("HTTP/1.1 200");
-  }
-
-  @Test
   void repeatsCsvRowsWithEmptySurplusCellsThatAnEarlierReleaseHasSaved() throws Exception {
     saveLegacyEvent();
     String grown = "id\n1,\n2,\n3\n";
     Path file = Files.writeString(directory.resolve("grown.csv"), grown);
 
-    assertThat(admin.post(EVENTS + 0, grown).body())
+    assertThat(admin.post(admin.openSession(PRODUCER).events() + 0, grown).body())
         .contains("\"saved\":1,\"duplicates\":1", "[{\"line\":3,", "the row has 2 cells");
     assertThat(
             CommandResult.execute(

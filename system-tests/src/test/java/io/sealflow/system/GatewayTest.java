@@ -193,9 +193,9 @@ class GatewayTest {
     assertThat(pipeline.client.getAdminClient().explainSeal("names", null, 0).join().producers())
         .hasSize(1);
 
-    assertThat(admin.send("PUT", nonMember, "").status()).isEqualTo(200);
+    String eventsPath = admin.openSession(nonMember).events();
     assertThat(admin.get(nonMember).body()).doesNotContain("member");
-    checkCounts(admin.post(nonMember + "/events?first_sequence=0", createEvents(0, 3)), 3, 0);
+    checkCounts(admin.post(eventsPath + 0, createEvents(0, 3)), 3, 0);
     pipeline.client.getAdminClient().removeProducer("names", "guest").join();
     assertThat(admin.get(nonMember).body()).contains("\"next_sequence\":3,", "\"member\":false");
 

@@ -67,6 +67,8 @@ class InputValuesTest {
     assertThat(postEvents(0, "retries", "{\"id\":1}\n{\"id\":2}").status()).isEqualTo(200);
 
     Reply reply = postEvents(1, "retries", "{\"id\":1}\n{\"id\":20}\n{\"id\":3}");
+    assertThat(postEvents(1, "retries", "{\"id\":1}\n{\"id\":2}\n{\"id\":3}").body())
+        .contains("\"saved\":1,");
     Path file =
         Files.writeString(directory.resolve("ids.jsonl"), "{\"id\":1}\n{\"id\":2}\n{\"id\":30}");
     CommandResult result;
@@ -84,7 +86,7 @@ class InputValuesTest {
 
     assertThat(reply.status()).isEqualTo(409);
     assertThat(reply.body())
-        .contains("\"saved\":1,\"duplicates\":1", "{\"line\":2,\"code\":\"SEQUENCE_CONFLICT\"");
+        .contains("\"saved\":0,\"duplicates\":1", "{\"line\":2,\"code\":\"SEQUENCE_CONFLICT\"");
     assertThat(result.output()).contains("0 saved, 2 already saved, 1 rejected");
     assertThat(result.error()).contains("a different event was saved under sequence number 2");
     assertThat(pipeline.readDrained("retries"))

@@ -112,7 +112,6 @@ class KafkaImportNamesTest {
 
     for (Reply reply :
         List.of(
-            gateway.get(path),
             gateway.send("PUT", path, ""),
             gateway.post(path + "/events?first_sequence=0", "{\"id\":1}"))) {
       assertThat(reply.status()).isEqualTo(400);

@@ -16,6 +16,7 @@ import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.RequestDigests;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
@@ -193,6 +194,11 @@ final class LogController {
 
   /** Commits {@code next} unless another change is in flight. */
   void commitRecord(WrittenLog next) {
+    commitRecord(next, null);
+  }
+
+  /** {@code token} is that of the producer session that {@code next} admits, if any. */
+  private void commitRecord(WrittenLog next, @Nullable SessionToken token) {
     if (committing) {
       return;
     }
@@ -207,6 +213,9 @@ final class LogController {
     }
     if (producer != null) {
       transaction.require(producer.getKey());
+      if (token != null) {
+        SessionTokens.storeToken(token, producer, context.getMetadata(), transaction);
+      }
       if (next.status() == Status.CLOSED) {
         recordSessionEnd(producer, next, transaction);
       }
@@ -302,7 +311,8 @@ final class LogController {
         List<Integer> preferredNodes = log.epoch() == plannedEpoch ? plannedNodes : previousNodes;
         commitRecord(
             LogTransitions.openLog(
-                log, writerId, selector.selectReplicas(preferredNodes, List.of()), floor));
+                log, writerId, selector.selectReplicas(preferredNodes, List.of()), floor),
+            waiting.session().token());
         return;
       }
     }

@@ -18,6 +18,7 @@ import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.LogRequests.LogDescription;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
@@ -28,7 +29,6 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +48,7 @@ public final class LogCoordinator implements LogCloser {
   private final SegmentMover mover;
   private final LogBalancer balancer;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
-  private final Map<LogId, Long> lastOpeningNanos = new HashMap<>();
-  private final Map<LogId, Long> lastJoinNanos = new HashMap<>();
-  private final long termStartNanos;
+
   private long nextOptionalRollNanos = Long.MIN_VALUE;
 
   /** Starts the coordinator for one term; {@code LogCoordinator::new} is a factory of it. */
@@ -58,7 +56,7 @@ public final class LogCoordinator implements LogCloser {
     this.context = context;
     this.admission = admission;
     metadata = context.getMetadata();
-    termStartNanos = context.getLoop().getMonotonicNanos();
+
     selector = new ReplicaSelector(context);
     sendLimiter = new RecordSendLimiter(context.getLoop());
     balancer = new LogBalancer(context, selector, controllers);
@@ -90,7 +88,7 @@ public final class LogCoordinator implements LogCloser {
 
   private void setHandlers() {
     context.setCallHandler(LogRequests.JoinSource.class, this::handleJoin);
-    context.setCallHandler(LogRequests.GetOpeningAges.class, this::handleAgeQuery);
+
     context.setCallHandler(GetBlockedLogs.class, (_, call) -> call.reply(findBlockedLogs()));
     context
         .getProblems()
@@ -183,32 +181,35 @@ public final class LogCoordinator implements LogCloser {
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
     checkOwner(request.source(), request.producer(), request.owner());
+    if (refuseOutdatedJoin(request, call)) {
+      return;
+    }
     if (request.requiresMembership()) {
       admission.requireMembership(request.source(), request.producer());
     }
     admission.admitProducer(
         request,
         producer -> {
-          if (!request.isContinuation()) {
-            lastOpeningNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
+          if (!refuseOutdatedJoin(request, call)) {
+            SessionToken token =
+                SessionTokens.issueToken(request, metadata, context.getLoop().getRandom());
+            call.reply(describeLog(producer.getLog(), token));
           }
-          call.reply(describeLog(producer.getLog()));
-          lastJoinNanos.put(producer.getLog(), context.getLoop().getMonotonicNanos());
         });
   }
 
-  private void handleAgeQuery(
-      LogRequests.GetOpeningAges request, IncomingCall<LogRequests.OpeningAges> call) {
-    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
-    checkOwner(request.source(), request.producer(), null);
-    long termAgeNanos = context.getLoop().getMonotonicNanos() - termStartNanos;
-    call.reply(
-        metadata.getProducers(TopologyLookup.findSource(metadata, request.source())).stream()
-            .filter(producer -> producer.name().equals(request.producer()))
-            .findFirst()
-            .map(producer -> describeLog(producer.getLog()))
-            .map(log -> new LogRequests.OpeningAges(log.openingAgeNanos(), log.joinAgeNanos()))
-            .orElse(new LogRequests.OpeningAges(termAgeNanos, termAgeNanos)));
+  /** A deposed leader may not know the latest opening, so a commit precedes the refusal. */
+  private boolean refuseOutdatedJoin(
+      LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
+    String refusal = SessionTokens.findRefusal(request, metadata);
+    if (refusal != null) {
+      context
+          .getStore()
+          .commit(
+              context.getStore().beginTransaction(),
+              _ -> call.fail(ControlException.Code.CONFLICT, refusal));
+    }
+    return refusal != null;
   }
 
   private void checkOwner(String sourceName, String producer, @Nullable String opener) {
@@ -224,7 +225,7 @@ public final class LogCoordinator implements LogCloser {
 
   private void handleDescribe(LogRequests.DescribeLog request, IncomingCall<LogDescription> call) {
     getWritableLog(request.log(), call);
-    LogDescription description = describeLog(request.log());
+    LogDescription description = describeLog(request.log(), null);
     Source source = description.source();
     Replacement replacement = metadata.getReplacement();
     if (source != null && replacement != null && !replacement.phase().isFinished()) {
@@ -238,8 +239,7 @@ public final class LogCoordinator implements LogCloser {
             description.lastWriterId(),
             source,
             description.wallClockMillis(),
-            description.openingAgeNanos(),
-            description.joinAgeNanos()));
+            null));
   }
 
   private BlockedLogs findBlockedLogs() {
@@ -269,7 +269,7 @@ public final class LogCoordinator implements LogCloser {
                         + "'; 'cluster status' names the blocked logs"));
   }
 
-  private LogDescription describeLog(LogId log) {
+  private LogDescription describeLog(LogId log, @Nullable SessionToken token) {
     Topology topology = metadata.getTopology();
     return new LogDescription(
         log,
@@ -281,8 +281,7 @@ public final class LogCoordinator implements LogCloser {
                 .resolveInputHistory(metadata.getVersions().getActive().number() - 1)
             : null,
         context.getLoop().getWallClockMillis(),
-        context.getLoop().getMonotonicNanos() - lastOpeningNanos.getOrDefault(log, termStartNanos),
-        context.getLoop().getMonotonicNanos() - lastJoinNanos.getOrDefault(log, termStartNanos));
+        token);
   }
 
   private LogController getWritableLog(LogId log, IncomingCall<?> call) {

@@ -150,6 +150,11 @@ record OpenCall(
           "producer '%s' has left the producer set (%s)"
               .formatted(producer.name(), producer.state()));
     }
+    if (producer != null
+        && session.token() != null
+        && SessionTokens.isSourceOutdated(session.token(), producer.source(), metadata)) {
+      return new ControlException(ControlException.Code.CONFLICT, SessionTokens.OUTDATED_SOURCE);
+    }
     if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
       return new ControlException(
           ControlException.Code.CONFLICT, "a successor has opened log " + log.id());

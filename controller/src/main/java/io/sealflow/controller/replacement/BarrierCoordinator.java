@@ -15,6 +15,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PipelineVersions;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -251,7 +253,9 @@ public final class BarrierCoordinator {
     PipelineVersions versions = metadata.getVersions();
     List<LogId> writtenLogs = versions.getWrittenLogs(versions.getActive());
     List<LogId> openLogs =
-        writtenLogs.stream()
+        Stream.concat(
+                writtenLogs.stream(),
+                LogAccess.findOutdatedProducerLogs(replacement, metadata).stream())
             .filter(log -> metadata.getWrittenLog(log).status() != WrittenLog.Status.CLOSED)
             .toList();
     if (!openLogs.isEmpty()) {

@@ -117,17 +117,7 @@ public final class RuleUpgrader {
     return isVersionActive()
         && failure == null
         && context.getLoop().getMonotonicNanos() - startNanos < ADMISSION_TIMEOUT.toNanos()
-        && (mayHaveNegativeZeroKeys(source) || mayGainSealWindow(source));
-  }
-
-  /** A session rounds its seals by the {@code SealSpec} that its source had at the opening. */
-  private boolean mayGainSealWindow(Source source) {
-    if (outcome instanceof Outcome.Planned planned) {
-      return planned.topology().sources().stream()
-          .filter(next -> next.name().equals(source.name()))
-          .anyMatch(next -> next.seal() != null && next.seal().window() != null);
-    }
-    return outcome == null && source.seal() != null && source.seal().isTimed();
+        && mayHaveNegativeZeroKeys(source);
   }
 
   /** Clients send -0.0 as 0.0, which continues the state of that key only after the switch. */

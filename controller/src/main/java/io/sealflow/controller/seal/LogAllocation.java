@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -137,6 +138,7 @@ final class LogAllocation {
                   transaction
                       .delete(producer.getKey())
                       .delete(getArchive(producer).getKey())
+                      .delete(ProducerOpening.getKey(source.getIndex(), producer.name()))
                       .delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
     }
   }

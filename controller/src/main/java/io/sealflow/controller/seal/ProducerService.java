@@ -7,20 +7,29 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.ProducerRequests.DescribeProducer;
+import io.sealflow.protocol.control.ProducerRequests.GetProducerPosition;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
+import io.sealflow.protocol.control.ProducerRequests.ProducerPosition;
 import io.sealflow.protocol.control.ProducerRequests.ReserveProducer;
 import io.sealflow.protocol.control.ProducerRequests.StoreInputs;
+import io.sealflow.protocol.log.LogMessages.ReplicaPosition;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
+import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Answers {@link DescribeProducer} and {@link StoreInputs}. */
+/** Answers the {@link ProducerRequests}. */
 public final class ProducerService {
   /** The inputs share a metadata change with the record of their log. */
   private static final int MAX_HISTORY_BYTES = 4 << 20;
@@ -33,6 +42,29 @@ public final class ProducerService {
   public ProducerService(LeaderContext context, SealProgress progress) {
     this.progress = progress;
     metadata = context.getMetadata();
+    PositionReader positionReader = new PositionReader(context);
+    context.setCallHandler(
+        GetProducerPosition.class,
+        (request, call) -> {
+          ProducerAdmission.authorizeProducer(
+              call.getPrincipal(), request.source(), request.producer());
+          Consumer<Collection<ReplicaPosition>> reply =
+              replicas ->
+                  CallTransactions.commitAndReply(
+                      context.getStore(), call, _ -> getPosition(request, replicas));
+          ProducerEntry entry =
+              progress.findSource(request.source()).findProducer(request.producer());
+          if (entry == null) {
+            reply.accept(List.of());
+          } else {
+            positionReader.readPositions(
+                entry.record.getLog(),
+                reply,
+                () ->
+                    call.fail(
+                        Code.UNAVAILABLE, "the ingest replicas of the producer do not answer"));
+          }
+        });
     context.setCallHandler(
         DescribeProducer.class,
         (request, call) -> {
@@ -85,14 +117,39 @@ public final class ProducerService {
     return new Done();
   }
 
+  private ProducerPosition getPosition(
+      GetProducerPosition request, Collection<ReplicaPosition> replicas) {
+    SourceProgress source = progress.findSource(request.source());
+    ProducerEntry entry = source.findProducer(request.producer());
+    ProducerState state = getRecordedState(source, request.producer());
+    SealMap floor = entry == null ? SealMap.EMPTY : entry.record.floor();
+    long sealedBefore =
+        state
+            .marks()
+            .union(floor)
+            .union(metadata.getClosure(source.getIndex()).region())
+            .getMinTime();
+    return new ProducerPosition(
+        entry != null && entry.record.isMember(),
+        ProducerOpening.getToken(metadata, source.getIndex(), request.producer()).epoch(),
+        replicas.stream()
+            .mapToLong(ReplicaPosition::lastSequence)
+            .reduce(state.lastSequence(), Math::max),
+        replicas.stream().mapToLong(ReplicaPosition::sealedBefore).reduce(sealedBefore, Math::max));
+  }
+
+  /** Returns the state of {@code producer} without the entries of an open segment. */
+  private ProducerState getRecordedState(SourceProgress source, String producer) {
+    ProducerEntry entry = source.findProducer(producer);
+    return entry == null
+        ? LogAllocation.getRetiredState(metadata, source.getIndex(), producer)
+        : metadata.getWrittenLog(entry.record.getLog()).baseState();
+  }
+
   private ProducerDescription describeProducer(DescribeProducer request, Transaction transaction) {
     SourceProgress source = progress.findSource(request.source());
     ProducerEntry entry = source.findProducer(request.producer());
-    WrittenLog log = entry == null ? null : metadata.getWrittenLog(entry.record.getLog());
-    ProducerState state =
-        log == null
-            ? LogAllocation.getRetiredState(metadata, source.getIndex(), request.producer())
-            : log.baseState();
+    ProducerState state = getRecordedState(source, request.producer());
     ProducerInputs stored =
         ProducerInputs.getRecord(metadata, source.getIndex(), request.producer());
     transaction.require(stored.getKey()).require(RecordKey.ofProducerSet(source.getIndex()));

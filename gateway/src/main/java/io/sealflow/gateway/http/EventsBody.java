@@ -6,8 +6,12 @@ import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The records of a request. The whole body is parsed first, so that nothing of an unreadable body
@@ -27,6 +31,8 @@ final class EventsBody {
   private final Request request;
   private final InputSchema schema;
   private final List<ParsedRows> batches = new ArrayList<>();
+  private final BitSet parsedLines = new BitSet();
+  private long firstRecordLine = Long.MAX_VALUE;
   private int recordCount;
   private long decodedBytes;
   private long unacknowledgedBytes;
@@ -52,6 +58,28 @@ final class EventsBody {
     return newSchema.equals(schema) ? this : new EventsBody(request, newSchema);
   }
 
+  /** Returns whether a well-formed record starts on {@code line}. */
+  boolean hasParsedRecord(long line) {
+    return parsedLines.get(Math.toIntExact(line));
+  }
+
+  /** Returns the line of the last well-formed record, or -1. */
+  long getLastParsedLine() {
+    return parsedLines.length() - 1L;
+  }
+
+  /** Returns the first line that is no part of a CSV header. */
+  long getFirstDataLine() throws IOException {
+    try (InputStream body = request.openBody()) {
+      int next = body.read();
+      // Skips white space and a byte order mark.
+      while (Character.isWhitespace(next) || next > Byte.MAX_VALUE) {
+        next = body.read();
+      }
+      return next == '{' ? 1 : firstRecordLine;
+    }
+  }
+
   /** Sends all records, and waits for their outcomes. */
   void sendRecords(RecordSender sender) throws IOException {
     if (decodedBytes <= MAX_DECODED_BYTES) {
@@ -69,6 +97,11 @@ final class EventsBody {
       throw new HttpFailure(
           413, "BODY_TOO_LARGE", "the body exceeds the limit of " + MAX_RECORD_COUNT + " records");
     }
+    Arrays.stream(rows.lines()).forEach(line -> parsedLines.set(Math.toIntExact(line)));
+    LongStream.concat(
+            Arrays.stream(rows.lines()).limit(1),
+            rows.rejections().stream().mapToLong(ParsedRows.Rejection::line))
+        .forEach(line -> firstRecordLine = Math.min(firstRecordLine, line));
     decodedBytes += rows.getRetainedBytes();
     batches.add(rows);
     if (decodedBytes > MAX_DECODED_BYTES) {

@@ -185,10 +185,13 @@ public final class GatewayHandler implements HttpHandler {
                   limitControllerCalls(
                       reportPermits, (request, _, _) -> status.sendReport(request))),
               new Route("GET", PRODUCER, List.of(), producers::describeProducer),
-              new Route("PUT", PRODUCER, List.of(), producers::openSession),
+              new Route("PUT", PRODUCER, List.of("previous_epoch"), producers::openSession),
               new Route(
-                  "POST", PRODUCER + "/events", List.of("first_sequence"), producers::saveEvents),
-              new Route("POST", PRODUCER + "/seal", List.of(), producers::saveMark),
+                  "POST",
+                  PRODUCER + "/events",
+                  List.of("first_sequence", "session"),
+                  producers::saveEvents),
+              new Route("POST", PRODUCER + "/seal", List.of("session"), producers::saveMark),
               new Route(
                   "GET",
                   "/v1/sinks/([^/]+)",

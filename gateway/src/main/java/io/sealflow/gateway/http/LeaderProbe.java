@@ -59,7 +59,7 @@ final class LeaderProbe {
   private synchronized Attempt startAttempt(String source, String name, long startNanos) {
     Attempt started =
         new Attempt(
-            admin.getOpeningAges(source, name).handle((_, failure) -> !isTimeout(failure)),
+            admin.describeProducer(source, name).handle((_, failure) -> !isTimeout(failure)),
             startNanos);
     attempt = started;
     var _ =

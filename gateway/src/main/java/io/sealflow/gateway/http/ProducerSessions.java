@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,30 +24,12 @@ final class ProducerSessions {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(30);
 
-  /**
-   * A session that turns out to be fenced within this time counts as fenced before the request.
-   * After it, the client may have given the request up, and been told elsewhere that it is not
-   * saved.
-   */
-  private static final Duration MAX_RERUN_DELAY = Duration.ofSeconds(2);
-
   /** The work of one request. */
   interface Task {
     void run(Producer producer) throws IOException;
   }
 
-  /** How a task treats a held session, which a request to another gateway may have fenced. */
-  enum Mode {
-    /** Replaces the session, because a fenced one reports outdated progress. */
-    NEW_SESSION,
-    /** As {@link #NEW_SESSION}, and no request that was sent earlier takes effect afterwards. */
-    OPENING,
-    /** Runs again in a new session, if the held one was fenced before the request. */
-    IDEMPOTENT
-  }
-
-  /** Upper bounds of the times at which a name was last opened, and last got any new session. */
-  private record OpeningTimes(long openingNanos, long sessionNanos) {}
+  private record Name(String source, String producer) {}
 
   private static final class Session {
     final FailFastSemaphore lock =
@@ -55,11 +37,8 @@ final class ProducerSessions {
             1,
             "an earlier request of this producer is still waiting for the cluster; repeat the request");
     volatile @Nullable Producer producer;
-    @Nullable ProducerOptions options;
     int requestCount;
     long lastUseNanos;
-
-    @Nullable OpeningTimes times;
 
     void end() {
       if (producer != null) {
@@ -72,8 +51,8 @@ final class ProducerSessions {
   private final SealflowClient client;
   private final FailFastSemaphore controllerPermits;
   private final LeaderProbe leaderProbe;
-  private final PauseDetector pauses = new PauseDetector();
-  private final Map<ProducerOptions, Session> sessions = new HashMap<>();
+
+  private final Map<Name, Session> sessions = new HashMap<>();
 
   ProducerSessions(
       SealflowClient client, FailFastSemaphore controllerPermits, LeaderProbe leaderProbe) {
@@ -84,19 +63,16 @@ final class ProducerSessions {
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("producer-sessions").daemon().factory());
     var _ = scheduler.scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
-    var _ =
-        scheduler.scheduleWithFixedDelay(
-            pauses::pollClock, 0, PauseDetector.POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Ends a held session that was opened before a replacement changed the source's fields. */
   void endOutdatedSession(Request request, Source source, String name) {
-    ProducerOptions options = createOptions(source.name(), name);
-    if (!hasProducer(options)) {
+    Name key = new Name(source.name(), name);
+    if (!hasProducer(key)) {
       // The holder of the session's lock may be waiting for the controllers.
       leaderProbe.awaitLeader(request, source.name(), name);
     }
-    Session session = acquireSession(options);
+    Session session = acquireSession(key);
     try (var _ = session.lock.acquirePermit()) {
       if (session.producer != null && !hasSameInput(session.producer.getSource(), source)) {
         session.end();
@@ -112,56 +88,43 @@ final class ProducerSessions {
         && first.timestampFormats().equals(second.timestampFormats());
   }
 
-  static ProducerOptions createOptions(String source, String name) {
-    return ProducerOptions.of(source, name).withTimeout(OUTCOME_TIMEOUT).withProxiedSession();
-  }
-
-  void runTask(Request request, ProducerOptions options, Mode mode, Task task) throws IOException {
-    long startNanos = System.nanoTime();
-    Session session = acquireSession(createOptions(options.source(), options.name()));
+  /**
+   * Runs {@code task} in the held session if {@code start} continues that, and otherwise in a new
+   * one. Throws {@code PRODUCER_FENCED} only if the controllers have refused {@code start}.
+   */
+  void runTask(Request request, String source, String name, SessionStart start, Task task)
+      throws IOException {
+    Name key = new Name(source, name);
+    Session session = acquireSession(key);
     try (var _ = session.lock.acquirePermit()) {
       request.checkCredential();
-      if (mode != Mode.IDEMPOTENT || !options.equals(session.options)) {
-        session.end();
+      Producer held = session.producer;
+      if (held != null
+          && start instanceof SessionStart.Continuation continuation
+          && continuation.matches(held.getSessionToken())
+          && runUnlessFenced(request, session, held, task)) {
+        return;
       }
-      session.options = options;
-      boolean mayRetry = session.producer != null;
-      try {
-        runInSession(request, session, prepareProducer(request, session, options, mode), task);
-      } catch (ProducerException failure) {
-        if (!mayRetry || failure.getCode() != ProducerException.Code.PRODUCER_FENCED) {
-          throw failure;
-        }
-        if (System.nanoTime() - startNanos > MAX_RERUN_DELAY.toNanos()) {
-          throw new ProducerException(
-              ProducerException.Code.OUTCOME_UNKNOWN,
-              "the session was fenced while the request waited; repeat the request");
-        }
-        runInSession(request, session, prepareProducer(request, session, options, mode), task);
+      Producer opened = openProducer(request, key, start);
+      session.end();
+      session.producer = opened;
+      if (!runUnlessFenced(request, session, opened, task)) {
+        throw new ProducerException(
+            ProducerException.Code.OUTCOME_UNKNOWN,
+            "another gateway or client has taken over the producer during the request; repeat the request");
       }
     } finally {
       releaseSession(session);
     }
   }
 
-  private synchronized boolean hasProducer(ProducerOptions options) {
-    Session session = sessions.get(options);
+  private synchronized boolean hasProducer(Name name) {
+    Session session = sessions.get(name);
     return session != null && session.producer != null;
   }
 
-  /**
-   * Returns whether {@code request} may precede a GET or another gateway's session. Must be called
-   * by the request's {@link Task}.
-   */
-  synchronized boolean mayPrecedeSession(Request request, String source, String name) {
-    Session session = sessions.get(createOptions(source, name));
-    return session == null
-        || session.times == null
-        || !request.isSentAfter(session.times.sessionNanos);
-  }
-
-  private synchronized Session acquireSession(ProducerOptions options) {
-    Session session = sessions.computeIfAbsent(options, _ -> new Session());
+  private synchronized Session acquireSession(Name name) {
+    Session session = sessions.computeIfAbsent(name, _ -> new Session());
     session.requestCount++;
     return session;
   }
@@ -171,86 +134,47 @@ final class ProducerSessions {
     session.lastUseNanos = System.nanoTime();
   }
 
-  /**
-   * Returns the session's producer, after opening one if necessary. Throws if {@code request} may
-   * precede an opening of the name, whose answer has told the client that the request is not saved.
-   */
-  private Producer prepareProducer(
-      Request request, Session session, ProducerOptions options, Mode mode) {
-    if (session.producer != null && session.times != null && mayRun(request, session.times)) {
-      return session.producer;
-    }
-    leaderProbe.awaitLeader(request, options.source(), options.name());
+  private Producer openProducer(Request request, Name name, SessionStart start) {
+    leaderProbe.awaitLeader(request, name.source, name.producer);
+    ProducerOptions options =
+        ProducerOptions.of(name.source, name.producer).withTimeout(OUTCOME_TIMEOUT);
     try (var _ = controllerPermits.acquirePermit()) {
-      return openProducer(request, session, options, mode);
+      return client.openProducer(options, start).join();
+    } catch (CompletionException failure) {
+      if (start.equals(new SessionStart.Continuation(null))
+          && findCode(failure) == ProducerException.Code.PRODUCER_FENCED) {
+        throw new HttpFailure(
+            409,
+            "SESSION_REQUIRED",
+            "producer '%s' has been opened, so its requests need the parameter 'session'. A PUT of the producer returns it"
+                .formatted(name.producer));
+      }
+      throw failure;
     }
   }
 
-  private Producer openProducer(
-      Request request, Session session, ProducerOptions options, Mode mode) {
-    refuseDelayedRequest(request, options, mode);
-    long startNanos = System.nanoTime();
-    var times = new AtomicReference<>(new OpeningTimes(startNanos, startNanos));
-    ProducerOptions checkedOptions =
-        mode == Mode.OPENING
-            ? options
-            : options.withContinuationCheck(
-                (openingAge, sessionAge) -> {
-                  long nowNanos = System.nanoTime();
-                  OpeningTimes reported =
-                      new OpeningTimes(
-                          nowNanos - openingAge.toNanos(),
-                          mode == Mode.NEW_SESSION ? nowNanos : nowNanos - sessionAge.toNanos());
-                  times.set(reported);
-                  return mode == Mode.NEW_SESSION || mayRun(request, reported);
-                });
-    Producer producer = client.openProducer(checkedOptions).join();
-    session.end();
-    session.producer = producer;
-    session.times = times.get();
-    return producer;
-  }
-
-  /**
-   * Clients mix GETs and gateways freely across idle connections, so the sessions that those start
-   * exclude only a request that is known to be delayed.
-   */
-  private boolean mayRun(Request request, OpeningTimes times) {
-    return request.isSentAfter(times.openingNanos) && !isOvertaken(request, times);
-  }
-
-  private boolean isOvertaken(Request request, OpeningTimes times) {
-    return !request.isSentAfter(times.sessionNanos)
-        && (request.getAge().compareTo(MAX_RERUN_DELAY) > 0 || pauses.mayHaveDelayed(request));
-  }
-
-  /** Precedes the join, which adds a member and sets its timeout even if no session follows. */
-  private void refuseDelayedRequest(Request request, ProducerOptions options, Mode mode) {
-    var ages = client.getAdminClient().getOpeningAges(options.source(), options.name()).join();
-    long nowNanos = System.nanoTime();
-    var times = new OpeningTimes(nowNanos - ages.openingAgeNanos(), nowNanos - ages.joinAgeNanos());
-    if (mode == Mode.IDEMPOTENT ? !mayRun(request, times) : isOvertaken(request, times)) {
-      throw new ProducerException(
-          ProducerException.Code.OPEN_FAILED,
-          "the request may have been sent before the name was last opened; repeat the request");
-    }
-  }
-
-  private void runInSession(Request request, Session session, Producer producer, Task task)
-      throws IOException {
+  /** Returns false, after ending the session, if another session has fenced {@code producer}. */
+  private static boolean runUnlessFenced(
+      Request request, Session session, Producer producer, Task task) throws IOException {
     try {
       request.checkCredential();
       task.run(producer);
+      return true;
     } catch (CompletionException | ProducerException failure) {
-      RuntimeException cause =
-          failure.getCause() instanceof ProducerException inner ? inner : failure;
-      if (!(cause instanceof ProducerException refusal
-          && refusal.getCode() == ProducerException.Code.SEAL_REFUSED)) {
+      if (findCode(failure) != ProducerException.Code.SEAL_REFUSED) {
         // The retry then opens a session, which learns what has been saved.
         session.end();
       }
-      throw cause;
+      if (findCode(failure) == ProducerException.Code.PRODUCER_FENCED) {
+        return false;
+      }
+      throw failure;
     }
+  }
+
+  private static ProducerException.@Nullable Code findCode(RuntimeException failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof ProducerException exception ? exception.getCode() : null;
   }
 
   private synchronized void endIdleSessions() {

@@ -70,7 +70,7 @@ final class Request {
     return minSendNanos - nanos >= 0;
   }
 
-  /** Returns the time since the body arrived, so that a slow upload does not count as delayed. */
+  /** Returns the time since the body arrived. */
   Duration getAge() {
     return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }

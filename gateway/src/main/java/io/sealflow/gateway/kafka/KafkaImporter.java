@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
+import io.sealflow.protocol.log.SessionStart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -188,8 +189,7 @@ public final class KafkaImporter {
               .withOwner(getOwner(topic));
       opened.put(
           partition,
-          client.openProducer(
-              group.requiresMembership() ? options.withRequiredMembership() : options));
+          client.openProducer(options, new SessionStart.Opening(group.requiresMembership())));
     }
     Map<TopicPartition, Producer> producers = new LinkedHashMap<>();
     opened.forEach((partition, producer) -> producers.put(partition, producer.join()));

@@ -2,8 +2,6 @@ package io.sealflow.logclient.writer;
 
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.LogRequests;
-import org.jspecify.annotations.Nullable;
 
 /** The single writer of a written log. All calls and callbacks run on the event loop. */
 public interface LogWriter {
@@ -23,10 +21,6 @@ public interface LogWriter {
 
   /** Receives the progress of a writer. */
   interface Listener {
-    /** Returns why the writer must close instead of fencing its predecessor, or null. */
-    default @Nullable String findOpeningViolation(LogRequests.LogDescription description) {
-      return null;
-    }
 
     /** Every entry below {@code endOffset} is committed, and the next append gets that offset. */
     void onOpened(long endOffset);
@@ -39,6 +33,11 @@ public interface LogWriter {
 
     /** The writer is closed; its uncommitted entries may or may not be part of the log. */
     void onFenced(String reason);
+
+    /** The writer has closed without opening, because it names an outdated epoch of a producer. */
+    default void onSuperseded(String reason) {
+      onFenced(reason);
+    }
   }
 
   /** Returns whether the writer is open, its window has room, and two replicas have disk space. */

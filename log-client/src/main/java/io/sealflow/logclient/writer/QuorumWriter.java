@@ -15,6 +15,7 @@ import io.sealflow.protocol.log.LogRequests.LogDescription;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
@@ -107,6 +108,11 @@ public final class QuorumWriter implements LogWriter {
         timeout,
         reply -> onReply.accept(requireNonNull(reply.source())),
         error -> onFailure.run());
+  }
+
+  /** Returns the token of a producer's session, once the writer is open. */
+  public SessionToken getSessionToken() {
+    return requireNonNull(requireNonNull(description).token());
   }
 
   public long getWriterId() {
@@ -267,11 +273,6 @@ public final class QuorumWriter implements LogWriter {
     callController(
         describeRequest,
         reply -> {
-          String violation = listener.findOpeningViolation(reply);
-          if (violation != null) {
-            fail(violation);
-            return;
-          }
           description = reply;
           clockOffsetMillis = reply.wallClockMillis() - loop.getMonotonicNanos() / 1_000_000;
           callController(
@@ -454,6 +455,10 @@ public final class QuorumWriter implements LogWriter {
               if (error.getCode() == ControlException.Code.UNAVAILABLE) {
                 call = loop.schedule(CALL_RETRY_DELAY, () -> callController(request, onReply));
               } else if (error.getCode() == ControlException.Code.CONFLICT
+                  && request instanceof LogRequests.JoinSource) {
+                close();
+                listener.onSuperseded(String.valueOf(error.getMessage()));
+              } else if (error.getCode() == ControlException.Code.CONFLICT
                   && phase == Phase.OPENING) {
                 call = loop.schedule(CALL_RETRY_DELAY, this::describeLog);
               } else {
@@ -486,7 +491,7 @@ public final class QuorumWriter implements LogWriter {
   }
 
   private Session getSession() {
-    return new Session(getLog(), writerId, segmentNumber);
+    return new Session(getLog(), writerId, segmentNumber, requireNonNull(description).token());
   }
 
   private LogId getLog() {

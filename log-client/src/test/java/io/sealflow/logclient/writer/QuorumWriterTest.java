@@ -166,7 +166,7 @@ class QuorumWriterTest implements LogWriter.Listener {
               if (request instanceof LogRequests.DescribeLog) {
                 reply =
                     RecordCodec.of(LogRequests.LogDescription.class)
-                        .encode(new LogRequests.LogDescription(LOG, 0, null, 0, 0, 0));
+                        .encode(new LogRequests.LogDescription(LOG, 0, null, 0, null));
               } else if (request instanceof LogRequests.CheckRoll) {
                 reply =
                     RecordCodec.of(LogRequests.RollAdvice.class)

@@ -38,6 +38,24 @@ public final class ProducerRequests implements MessageCatalog {
       InputHistory history,
       @Nullable ExternalInput externalInput) {}
 
+  /** Reads the exact position of a name, which need not be known. Fences no session. */
+  @MessageType(id = 309, senders = Principal.Role.PRODUCER)
+  public record GetProducerPosition(String source, String producer)
+      implements ControlRequest<ProducerPosition> {
+    @Override
+    public Class<ProducerPosition> getReplyType() {
+      return ProducerPosition.class;
+    }
+  }
+
+  /**
+   * What a name has committed, including all that was acknowledged before the call.
+   *
+   * @param epoch the number of its openings
+   */
+  public record ProducerPosition(
+      boolean isMember, long epoch, long lastSequence, long sealedBefore) {}
+
   /**
    * The inputs of a name, oldest first.
    *

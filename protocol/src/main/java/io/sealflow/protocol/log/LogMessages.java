@@ -161,6 +161,28 @@ public final class LogMessages implements MessageCatalog {
   /** The SHA-256 hash of an entry, and the state before it. */
   public record UncomparedEntry(byte[] hash, ProducerState precedingState) {}
 
+  /** Asks a replica of the open segment for a {@link ReplicaPosition}, without fencing it. */
+  @MessageType(id = 111)
+  public record QueryPosition(LogId log, long queryId) implements Message {}
+
+  /**
+   * A replica's position in the open segment.
+   *
+   * @param isIntact whether the tail is sure to hold all that the replica has acknowledged
+   * @param lastSequence that of the entries below {@code committedOffset}, as is {@code
+   *     sealedBefore}
+   */
+  @MessageType(id = 112)
+  public record ReplicaPosition(
+      long queryId,
+      long segmentNumber,
+      boolean isIntact,
+      long tailOffset,
+      long committedOffset,
+      long lastSequence,
+      long sealedBefore)
+      implements Message {}
+
   /** Names a segment. */
   public record SegmentId(LogId log, long number) {}
 

@@ -17,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogRequests implements MessageCatalog {
   /**
    * Makes a producer a member of its source and describes its log. Fails with INVALID_REQUEST if
-   * the name is reserved for another {@code owner}.
-   *
-   * @param isContinuation whether the call leaves {@link LogDescription#openingAgeNanos} as it is
-   * @param isProxied see {@link io.sealflow.protocol.metadata.ProducerRecord#isProxied}
-   * @param requiresMembership whether the call fails if the name is no member or is being removed
+   * the name is reserved for another {@code owner}, and with CONFLICT if {@code start} names an
+   * outdated epoch.
    */
   @MessageType(id = 120, senders = Principal.Role.PRODUCER)
   public record JoinSource(
@@ -29,12 +26,24 @@ public final class LogRequests implements MessageCatalog {
       String producer,
       boolean hasSessionTimeout,
       @Nullable String owner,
-      boolean isContinuation,
-      boolean isProxied,
-      boolean requiresMembership)
+      SessionStart start)
       implements ControlRequest<LogDescription> {
     public JoinSource(String source, String producer, boolean hasSessionTimeout) {
-      this(source, producer, hasSessionTimeout, null, false, false, false);
+      this(source, producer, hasSessionTimeout, null, SessionStart.OPENING);
+    }
+
+    /** Returns whether a gateway starts the session for a request that is no opening. */
+    public boolean isContinuation() {
+      return start instanceof SessionStart.Continuation;
+    }
+
+    /** Returns whether a gateway holds the session, which then outlasts its client. */
+    public boolean isProxied() {
+      return !(start instanceof SessionStart.Opening);
+    }
+
+    public boolean requiresMembership() {
+      return start instanceof SessionStart.Opening opening && opening.requiresMembership();
     }
 
     @Override
@@ -42,22 +51,6 @@ public final class LogRequests implements MessageCatalog {
       return LogDescription.class;
     }
   }
-
-  /**
-   * Returns the ages that {@link JoinSource} would, without adding a member. Fails with
-   * INVALID_REQUEST if the name is reserved.
-   */
-  @MessageType(id = 309, senders = Principal.Role.PRODUCER)
-  public record GetOpeningAges(String source, String producer)
-      implements ControlRequest<OpeningAges> {
-    @Override
-    public Class<OpeningAges> getReplyType() {
-      return OpeningAges.class;
-    }
-  }
-
-  /** As in {@link LogDescription}. */
-  public record OpeningAges(long openingAgeNanos, long joinAgeNanos) {}
 
   /**
    * Describes a log to its writer. During a replacement, a source has the lower {@code
@@ -76,28 +69,32 @@ public final class LogRequests implements MessageCatalog {
    *
    * @param source present for a producer's log
    * @param wallClockMillis the leader's time
-   * @param openingAgeNanos for at least this long, only continuations have joined
-   * @param joinAgeNanos for at least this long, no other call has joined
+   * @param token that of the caller's session, in the reply to {@link JoinSource}
    */
   public record LogDescription(
       LogId log,
       long lastWriterId,
       @Nullable Source source,
       long wallClockMillis,
-      long openingAgeNanos,
-      long joinAgeNanos) {}
+      @Nullable SessionToken token) {}
 
   /**
    * Identifies the caller.
    *
    * @param segmentNumber the latest segment that the writer knows, or 0
+   * @param token that of the writer's {@link LogDescription}
    */
-  public record Session(LogId log, long writerId, long segmentNumber) {}
+  public record Session(
+      LogId log, long writerId, long segmentNumber, @Nullable SessionToken token) {
+    public Session(LogId log, long writerId, long segmentNumber) {
+      this(log, writerId, segmentNumber, null);
+    }
+  }
 
   /**
    * Returns the caller's open segment, after recovering the log if necessary. Fails with CONFLICT
-   * if the latest writer is neither the caller nor {@code previousWriterId}, or if the producer is
-   * not a member.
+   * if the latest writer is neither the caller nor {@code previousWriterId}, if the producer is not
+   * a member, or if its source has another version than its token.
    */
   @MessageType(id = 122, senders = Principal.Role.PRODUCER)
   public record OpenLog(Session session, long previousWriterId)

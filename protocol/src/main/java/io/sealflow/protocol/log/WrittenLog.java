@@ -1,7 +1,9 @@
 package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.Replication;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,18 @@ public record WrittenLog(
           .filter(otherReplicas::contains)
           .map(Replica::nodeId)
           .toList();
+    }
+
+    /**
+     * Returns whether the tails of {@code nodeIds} include every acknowledged entry. Each of those
+     * is on two voters, but a voter that may have lost entries counts only if all voters do.
+     *
+     * @param intactCount how many of {@code nodeIds} are voters that have lost no entry
+     */
+    public boolean isCoveredBy(Set<Integer> nodeIds, long intactCount) {
+      List<Integer> voters =
+          replicas.stream().filter(Replica::isVoter).map(Replica::nodeId).toList();
+      return intactCount > voters.size() - Replication.QUORUM || nodeIds.containsAll(voters);
     }
 
     /** Returns the index in {@link #replicas} of {@code nodeId}, or -1. */

@@ -2,8 +2,11 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may write a log. */
@@ -24,14 +27,19 @@ public final class LogAccess {
   }
 
   /**
-   * Returns whether {@code log} belongs to a pipeline version whose output is final, so that no
-   * writer may open it. A transaction that relies on false must require {@link Replacement#KEY}.
+   * Returns whether no writer may open {@code log}, because the output of its pipeline version is
+   * final or its source is about to change its version. A transaction that relies on false must
+   * require {@link Replacement#KEY}.
    */
   public static boolean isFinal(LogId log, ClusterMetadata metadata) {
     Replacement replacement = metadata.getReplacement();
     LogGroup group = log.group();
-    if (replacement == null || group.kind() == LogGroup.Kind.SOURCE) {
+    if (replacement == null) {
       return false;
+    }
+    if (group.kind() == LogGroup.Kind.SOURCE) {
+      return replacement.phase() == Replacement.Phase.CHECKPOINTING
+          && changesSourceVersion(replacement, group.index(), metadata);
     }
     PipelineVersion writable =
         replacement.phase() == Replacement.Phase.CHECKPOINTING
@@ -39,6 +47,28 @@ public final class LogAccess {
             : metadata.getVersions().getActive();
     return group.index()
         < (group.kind() == LogGroup.Kind.CUTS ? writable.stages() : writable.outputs()).start();
+  }
+
+  /**
+   * Returns the producers' logs that must be closed when {@code replacement} is activated, so that
+   * no session can append a mark that it has rounded by the previous version's window.
+   */
+  public static List<LogId> findOutdatedProducerLogs(
+      Replacement replacement, ClusterMetadata metadata) {
+    return IntStream.range(0, metadata.getVersions().topology().sources().size())
+        .filter(source -> changesSourceVersion(replacement, source, metadata))
+        .boxed()
+        .flatMap(source -> metadata.getProducers(source).stream())
+        .map(ProducerRecord::getLog)
+        .toList();
+  }
+
+  private static boolean changesSourceVersion(
+      Replacement replacement, int source, ClusterMetadata metadata) {
+    return SessionToken.computeSourceVersion(
+            metadata.getVersions().topology().sources().get(source))
+        != SessionToken.computeSourceVersion(
+            replacement.deployment().topology().sources().get(source));
   }
 
   /**

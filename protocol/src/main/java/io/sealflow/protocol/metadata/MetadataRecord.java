@@ -29,6 +29,7 @@ public sealed interface MetadataRecord
         DigestArchive,
         EndedTopology,
         ReleasedLogEnds,
-        ArchivedMarkPage {
+        ArchivedMarkPage,
+        ProducerOpening {
   RecordKey getKey();
 }

@@ -26,6 +26,7 @@ public enum MetadataScope {
           SUBSCRIPTION,
           REVOCATIONS,
           PRODUCER_INPUTS,
+          PRODUCER_OPENING,
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
           RETIRED_PRODUCER,

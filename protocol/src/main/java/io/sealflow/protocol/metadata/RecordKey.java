@@ -33,7 +33,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     DIGEST_ARCHIVE,
     ENDED_TOPOLOGY,
     RELEASED_LOG_ENDS,
-    ARCHIVED_MARK_PAGE
+    ARCHIVED_MARK_PAGE,
+    PRODUCER_OPENING
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -16,6 +16,7 @@ import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.LogUpdate;
 import io.sealflow.protocol.log.LogMessages.SegmentId;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -77,6 +78,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     Network network = context.network();
     network.setHandler(LogUpdate.class, this::handleLogUpdate);
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
+    network.setHandler(LogMessages.QueryPosition.class, this::reportPosition);
     journal.addCorruptionListener(this::handleCorruption);
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
@@ -256,6 +258,23 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
             comparator.findFirstUncompared(replica, tail));
     replica.saveComparedOffsets();
     journal.sync(() -> peer.send(report));
+  }
+
+  private void reportPosition(Peer peer, LogMessages.QueryPosition query) {
+    LogReplica replica = replicas.get(query.log());
+    SegmentTail tail = replica == null ? null : replica.getTail();
+    if (replica != null && tail != null) {
+      ProducerState state = tail.getCheckpoint().state();
+      peer.send(
+          new LogMessages.ReplicaPosition(
+              query.queryId(),
+              tail.segmentNumber,
+              replica.hasIntactTail(context.incarnation()),
+              tail.getOffset(),
+              tail.getCheckpointOffset(),
+              state.lastSequence(),
+              state.marks().union(metadata.getClosure(query.log()).region()).getMinTime()));
+    }
   }
 
   private void handleFilledGap(LogReplica replica) {

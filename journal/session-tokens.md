@@ -1,0 +1,28 @@
+# Session tokens
+
+**Problem.** Two wrong results came from facts that nothing stored. A gateway guessed whether a request preceded an opening, from its connection's last write, the ages of openings
+in the leader's memory, a limit of 2 s and a pause detector ([the three attempts](bug-fenced-request-runs-again.md)). And a session kept the [seal window of its opening](bug-stale-seal-window.md), which delayed admission only partly hid.
+
+**Design.** An opening stores a token in the transaction that admits its writer: the name's epoch, a nonce and the source's version. A gateway starts a session for a `POST` only if the request has that token,
+or if neither has one. An opening that follows the check changes the log's last writer, so the gateway's own opening fails and is checked again. A commit precedes each refusal, because a deposed leader would refuse a valid token.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is the epoch? | A counter for each name, in a record of its own | The log's epoch rises at each recovery, and the log passes to other names. The writer id changes whenever a client changes gateways |
+| Does a Java opening make tokens mandatory? | Yes | Otherwise a delayed `POST` without a token could fence it, which the previous release excluded |
+| May a connection imply the token of its `PUT`? | No | It would keep some programs working until their first reconnection, and is wrong behind a proxy that shares connections |
+| What is the source's version? | A checksum of its seal window | The pipeline's version would end every session at every replacement |
+| How does an outdated session end? | The source's logs close in the last phase of the replacement, and the activation waits for that | Fencing after the activation leaves replicas that are cut off from the leader accepting marks. Adopting the new window would resend marks that are already rounded |
+| How does a `GET` learn the position? | The leader asks the replicas. Two intact tails bound what was acknowledged, and it waits until one has committed that much | The periodic reports lag by 50 ms, so a client would not read its own write. A tail alone may hold entries that a recovery discards |
+| A delayed `PUT` | It fences, with an explicit error, unless the client passes `previous_epoch` | The pause detector caught only delays inside the gateway |
+
+**Reused numbers.** A `GET` no longer fences, so an unanswered request and a renumbered one can arrive in either order. The second saves its new numbers only if its lines under the used ones are confirmed as the saved events.
+The earlier rule looked only for a conflict, and only once. A malformed or blank line under a saved number has no conflict, and hid a double save.
+
+**Limits.** A client that has several unanswered requests and renumbers them without a `PUT` can still save a record twice: the later request overlaps nothing, and equals a legitimate one.
+A CSV header may lie on a used number, since clients number records by their line in a file. So the rule also needs both requests to have the same format.
+
+**Cost.** One small record for each opened name, on the controllers only. A session that a `POST` starts needs one call less. A replacement that changes a seal window pauses that source's acknowledgements during its last phase.
+Programs that sent a `PUT` must now pass its token.
+
+**Tests.** `SessionTokenTest`, `GatewaySessionTest`, `ChangedSealWindowTest.sessionFromBeforeARuleSwitchCannotSealAfterIt`.
