@@ -92,8 +92,13 @@ final class Recorder {
         session.repeatCommit(RAFT_SNAPSHOT_ENTRY_COUNT);
       }
       Thread.sleep(CHECKPOINT_WAIT_MILLIS);
+      // Input after a pause causes a checkpoint at once, which delays the next one.
+      List<Input.Call> calls = scenario.processedCalls();
+      session.sendCalls(calls.subList(0, calls.size() / 3));
+      session.readAllOutput();
+      Thread.sleep(CHECKPOINT_WAIT_MILLIS / 8);
       Map<Path, byte[]> manifests = readManifests(directory);
-      session.sendCalls(scenario.processedCalls());
+      session.sendCalls(calls.subList(calls.size() / 3, calls.size()));
       session.readAllOutput();
       if (kind == Kind.CRASHED || kind == Kind.SPILLED) {
         cluster.getNodes(NodeRole.WORKER).forEach(node -> cluster.pause(node.id()));

@@ -31,6 +31,7 @@ final class ReleasedDataTest {
         "b34eadf1/switching.zip",
         "b34eadf1/activated.zip",
         "25aab069/stopped.zip",
+        "25aab069/crashed.zip",
         "25aab069/switching.zip",
         "25aab069/activated.zip",
         "25aab069/spilled.zip",
