@@ -86,6 +86,7 @@ class ProducerModel:
         """b34eadf1 commits the checksums of a producer's first events, and of an HTTP request, before it answers.
 
         It logs those of a session's other events before each retry, and commits them with the next new events.
+        The first events get no such treatment once a retry or an earlier session has logged any checksum.
         """
         is_gateway = (self.source, self.name) == (GATEWAY_PRODUCER.source, GATEWAY_PRODUCER.name)
         committed_end = logged_end = sent_end = len(self.log)
@@ -95,12 +96,12 @@ class ProducerModel:
             if not call.has_succeeded or call.ended_at > self.upgraded_at:
                 return
             end = call.request["first_sequence"] + len(call.request["rows"])
-            if is_gateway:
-                self.legacy_checksums.update(range(sent_end, end))
-            elif end >= LEGACY_LEADING_CHECKSUM_COUNT:
-                self.legacy_checksums.update(range(len(self.log), LEGACY_LEADING_CHECKSUM_COUNT))
             if call.request["first_sequence"] < sent_end:
                 logged_end = sent_end
+            if is_gateway:
+                self.legacy_checksums.update(range(sent_end, end))
+            elif end >= LEGACY_LEADING_CHECKSUM_COUNT and logged_end == 0:
+                self.legacy_checksums.update(range(LEGACY_LEADING_CHECKSUM_COUNT))
             if end > sent_end:
                 self.legacy_checksums.update(range(committed_end, logged_end))
                 committed_end, sent_end = logged_end, end
