@@ -59,10 +59,11 @@ public final class Analyzer {
     }
     Map<String, ComponentAnalysis> components = new LinkedHashMap<>();
     List<Diagnostic> diagnostics = new ArrayList<>();
+    UniqueKeys keys = new UniqueKeys(pipeline, graph, seals);
     for (Component component : pipeline.components()) {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
-      diagnostics.addAll(new DiagnosticRules(result, streams, graph, rules).findDiagnostics());
+      diagnostics.addAll(new DiagnosticRules(result, streams, keys, rules).findDiagnostics());
     }
     return new Analysis(
         pipeline,

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 record DiagnosticRules(
     ComponentAnalysis component,
     Map<String, StreamAnalysis> streams,
-    DependencyGraph graph,
+    UniqueKeys keys,
     RuleVersion rules) {
   private static final long LARGE_BUFFER_MILLIS = 3_600_000;
 
@@ -82,7 +82,7 @@ record DiagnosticRules(
 
   /** Arrival order would silently replace the event time by which a latest join is ordered. */
   private Optional<Diagnostic> checkDefaultOrder() {
-    if (LatestJoinRule.lacksOrder(component, graph, this::getTerms, rules)) {
+    if (LatestJoinRule.lacksOrder(component, keys, this::getTerms, rules)) {
       return createError(
           "AMBIGUOUS_TIME",
           "cannot tell which record of `"
@@ -95,9 +95,19 @@ record DiagnosticRules(
                       + "`, which several records of a key may share")
               + "; name a field of both inputs in `order_by`, use `kind: left` if each key has one record, or set `force_order: true` to accept arrival order");
     }
-    if (component.coordination() != Coordination.ORDER
-        || !LatestJoinRule.needsDefaultOrder(component.component(), this::getTerms, rules)) {
+    if (!LatestJoinRule.needsDefaultOrder(component.component(), this::getTerms, rules)
+        || component.release() == Release.PARTITION
+        || (component.release() == Release.PREFIX
+            && !LatestJoinRule.hasUnequalCopies(getSignature(), keys, this::getTerms))) {
       return Optional.empty();
+    }
+    List<SortKey> order = LatestJoinRule.findDefaultOrder(getSignature(), this::getTerms);
+    if (component.release() == null && !order.isEmpty()) {
+      return createError(
+          "AMBIGUOUS_TIME",
+          "matches by `"
+              + order.getFirst()
+              + "`, but a source with `seal: []` may send null in that field; make the field required, or set `force_order: true` to accept arrival order");
     }
     List<String> times =
         getSignature().inputs().stream()

@@ -33,7 +33,16 @@ final class LatestJoinRule {
         && !signature.forceOrder()
         && signature.inputs().stream()
             .map(input -> streamTerms.apply(input.stream()))
-            .allMatch(terms -> !terms.isEmpty() && terms.stream().allMatch(SealTerm::isTimed));
+            .allMatch(terms -> isSealedByTime(terms, rules));
+  }
+
+  /** A source with {@code seal: []} among the timed ones only delays the first release. */
+  private static boolean isSealedByTime(List<SealTerm> terms, RuleVersion rules) {
+    return terms.stream().anyMatch(SealTerm::isTimed)
+        && terms.stream()
+            .allMatch(
+                term ->
+                    term.isTimed() || (rules.isAtLeast(RuleVersion.V4) && term.isEndOfStream()));
   }
 
   /**
@@ -43,15 +52,8 @@ final class LatestJoinRule {
    */
   static List<SortKey> findDefaultOrder(
       Signature signature, Function<String, List<SealTerm>> streamTerms) {
-    List<SealTerm> rightTerms = streamTerms.apply(signature.inputs().getLast().stream());
-    List<SealTerm> terms =
-        signature.inputs().stream()
-            .flatMap(input -> streamTerms.apply(input.stream()).stream())
-            .toList();
-    List<String> candidates =
-        SealTerms.getCommonTimeFields(terms).stream()
-            .filter(name -> rightTerms.stream().allMatch(term -> isFinest(term, name)))
-            .toList();
+    List<SealTerm> terms = getTimedTerms(signature.inputs(), streamTerms);
+    List<String> candidates = findCandidates(signature, streamTerms);
     // Copies of one field give the same order.
     boolean isUnique =
         terms.stream()
@@ -65,28 +67,60 @@ final class LatestJoinRule {
     return isUnique ? List.of(new SortKey(candidates.getFirst(), false)) : List.of();
   }
 
+  private static List<String> findCandidates(
+      Signature signature, Function<String, List<SealTerm>> streamTerms) {
+    List<SealTerm> rightTerms = getTimedTerms(signature.getWriters(), streamTerms);
+    return SealTerms.getCommonTimeFields(getTimedTerms(signature.inputs(), streamTerms)).stream()
+        .filter(name -> rightTerms.stream().allMatch(term -> isFinest(term, name)))
+        .toList();
+  }
+
+  private static List<SealTerm> getTimedTerms(
+      List<Signature.Input> inputs, Function<String, List<SealTerm>> streamTerms) {
+    return inputs.stream()
+        .flatMap(input -> streamTerms.apply(input.stream()).stream())
+        .filter(SealTerm::isTimed)
+        .toList();
+  }
+
+  /**
+   * Returns whether the default order chooses among copies of one sealed time that can differ in
+   * the records of a source with {@code seal: []}.
+   */
+  static boolean hasUnequalCopies(
+      Signature signature, UniqueKeys keys, Function<String, List<SealTerm>> streamTerms) {
+    List<String> copies = findCandidates(signature, streamTerms);
+    return signature.inputs().stream()
+        .map(Signature.Input::stream)
+        .filter(stream -> streamTerms.apply(stream).stream().anyMatch(SealTerm::isEndOfStream))
+        .anyMatch(
+            stream ->
+                !copies.stream()
+                    .allMatch(copy -> keys.determinesFields(stream, List.of(copy), copies)));
+  }
+
   /**
    * Returns whether {@code analysis} is a latest join whose default order would sort several right
-   * records of a key by their values, because they are sealed without a time or only by a window.
+   * records of a key by their values, because they are sealed without a time or only by a window. A
+   * pipeline of earlier rules is deployed, so it has passed the check of its release.
    */
   static boolean lacksOrder(
       ComponentAnalysis analysis,
-      DependencyGraph graph,
+      UniqueKeys keys,
       Function<String, List<SealTerm>> streamTerms,
       RuleVersion rules) {
-    if (!rules.isAtLeast(RuleVersion.V3)
+    if (!rules.isAtLeast(RuleVersion.V4)
         || !isLatestJoin(analysis.component())
         || analysis.coordination() != Coordination.SEAL
         || !analysis.component().signature().orderBy().isEmpty()
         || !analysis.orderBy().stream()
-            .allMatch(key -> isWindow(key.field(), analysis, streamTerms))) {
+            .allMatch(key -> isWindow(key.field(), analysis, keys, streamTerms))) {
       return false;
     }
     List<String> fields =
         Stream.concat(analysis.gate().stream(), analysis.orderBy().stream().map(SortKey::field))
             .toList();
-    return !new UniqueKeys(graph, streamTerms)
-        .determinesRecord(analysis.component().getInputs().getLast(), fields);
+    return !keys.determinesRecord(analysis.component().getInputs().getLast().stream(), fields);
   }
 
   /**
@@ -95,7 +129,10 @@ final class LatestJoinRule {
    * a window.
    */
   private static boolean isWindow(
-      String time, ComponentAnalysis analysis, Function<String, List<SealTerm>> streamTerms) {
+      String time,
+      ComponentAnalysis analysis,
+      UniqueKeys keys,
+      Function<String, List<SealTerm>> streamTerms) {
     Signature.Input right = analysis.component().getInputs().getLast();
     List<SealTerm> rightTerms = streamTerms.apply(right.stream());
     boolean hasUnsealedTime =
@@ -104,7 +141,7 @@ final class LatestJoinRule {
             .anyMatch(
                 field ->
                     rightTerms.stream().allMatch(term -> term.findTimeField(field.name()) == null));
-    return analysis.gate().contains(time)
+    return keys.determinesFields(right.stream(), analysis.gate(), List.of(time))
         || hasRounding(time, rightTerms)
         || (hasUnsealedTime
             && hasRounding(

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
@@ -90,7 +91,8 @@ final class PlacementRule {
         LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)
             ? LatestJoinRule.findDefaultOrder(signature, streamTerms)
             : orderBy;
-    List<SealTerm> prefixTerms = getPrefixTerms(prefixOrder, partitionTerms.isEmpty());
+    List<SealTerm> prefixTerms =
+        getPrefixTerms(prefixOrder, partitionTerms.isEmpty() || canFinishReferenceWrites());
     boolean byPartition = signature.release() != Release.PREFIX && !partitionTerms.isEmpty();
     boolean needsOrder = !confluent && !byPartition && prefixTerms.isEmpty();
     if (signature.forceOrder() || needsOrder) {
@@ -142,10 +144,9 @@ final class PlacementRule {
   /**
    * Returns the terms of release by prefix, or none if that is impossible.
    *
-   * @param isStateKept whether no partition closes. If one does, a reference stream's record with
-   *     any time may belong to it, so no sealed time tells when all its writes have been applied
+   * @param allowsReferenceStreams whether a term may close only at the end of its source
    */
-  private List<SealTerm> getPrefixTerms(List<SortKey> orderBy, boolean isStateKept) {
+  private List<SealTerm> getPrefixTerms(List<SortKey> orderBy, boolean allowsReferenceStreams) {
     if (orderBy.isEmpty() || orderBy.getFirst().descending()) {
       return List.of();
     }
@@ -156,7 +157,7 @@ final class PlacementRule {
             .toList();
     boolean mayAwaitEnd =
         rules != RuleVersion.V1
-            && isStateKept
+            && allowsReferenceStreams
             && SealTerms.canAwaitEndOfStream(signature, terms, field);
     if (!terms.stream().allMatch(term -> term.isTimed() || (mayAwaitEnd && term.isEndOfStream()))) {
       return List.of();
@@ -199,6 +200,10 @@ final class PlacementRule {
     List<SealTerm> result = new ArrayList<>(partitionTerms);
     for (Signature.Input writer : signature.getWriters()) {
       for (SealTerm writerTerm : streamTerms.apply(writer.stream())) {
+        if (writerTerm.isEndOfStream()) {
+          result.addAll(getReferenceWriteTerms());
+          continue;
+        }
         List<String> names = SealTerms.getCommonTimeFields(List.of(writerTerm));
         for (SealTerm prefixTerm : prefixTerms) {
           result.add(
@@ -208,5 +213,30 @@ final class PlacementRule {
       }
     }
     return SealTerms.removeImpliedTerms(result, rules);
+  }
+
+  /**
+   * Returns terms that close a partition once the prefix has applied its writes from a reference
+   * stream. Those may have any time, so only the partition's close in every input releases them
+   * all.
+   */
+  private List<SealTerm> getReferenceWriteTerms() {
+    return signature.inputs().stream()
+        .flatMap(input -> streamTerms.apply(input.stream()).stream())
+        .map(
+            term ->
+                Objects.requireNonNullElse(
+                    term.restrictTo(gate), new SealTerm(term.source(), List.of(), List.of())))
+        .toList();
+  }
+
+  /**
+   * Returns whether no final path would wait for an endless reader in {@link
+   * #getReferenceWriteTerms}.
+   */
+  private boolean canFinishReferenceWrites() {
+    return rules.isAtLeast(RuleVersion.V4)
+        && (signature.paths().stream().noneMatch(ComponentPath::isFinal)
+            || !restrictTerms(signature.inputs(), gate).isEmpty());
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.PathLabel;
@@ -37,6 +38,7 @@ final class PlanChecker {
     for (ComponentAnalysis component : analysis.components().values()) {
       checker.checkPlacement(component);
       checker.checkWaits(component);
+      checker.checkLatestJoin(component);
       component.component().getOutputs().forEach(output -> checker.checkOutput(component, output));
     }
     if (!checker.violations.isEmpty()) {
@@ -105,10 +107,12 @@ final class PlanChecker {
     List<Signature.Input> inputs = component.component().getInputs();
     boolean mayAwaitEnd =
         analysis.pipeline().rules() != RuleVersion.V1
-            && !doPartitionsClose(component)
+            && (!doPartitionsClose(component) || canFinishWithAnyTime(component))
             && inputs.stream()
-                .noneMatch(
-                    input -> input.schema().getField(input.schema().requireIndex(field)).optional())
+                .allMatch(
+                    input ->
+                        input.schema().fields().stream()
+                            .anyMatch(each -> each.name().equals(field) && !each.optional()))
             && !inputs.stream().allMatch(input -> doAllTermsMatch(input, SealTerm::isEndOfStream));
     return inputs.stream()
         .allMatch(
@@ -133,12 +137,22 @@ final class PlanChecker {
     if (sliding != null) {
       return isTimeSealed(component.component().getInputs().getFirst(), sliding.timeField());
     }
-    List<String> gate = component.gate();
-    return component.component().signature().getWriters().stream()
+    return coversInputs(component.gate(), component.component().signature().getWriters());
+  }
+
+  /** A final result must not precede a write that still waits for the time of a reader. */
+  private boolean canFinishWithAnyTime(ComponentAnalysis component) {
+    return analysis.pipeline().rules().isAtLeast(RuleVersion.V4)
+        && (component.paths().stream().noneMatch(ComponentPath::isFinal)
+            || coversInputs(component.gate(), component.component().getInputs()));
+  }
+
+  private boolean coversInputs(List<String> gate, List<Signature.Input> inputs) {
+    return inputs.stream()
         .allMatch(
-            writer ->
+            input ->
                 doAllTermsMatch(
-                    writer,
+                    input,
                     term ->
                         term.isTimed()
                             ? hasTimeField(term, gate)
@@ -171,13 +185,7 @@ final class PlanChecker {
     }
     if (component.paths().stream().anyMatch(ComponentPath::isFinal)
         && !doPartitionsClose(component)) {
-      require(
-          analysis.diagnostics().stream()
-              .anyMatch(
-                  diagnostic ->
-                      diagnostic.isError() && component.getName().equals(diagnostic.component())),
-          component.getName(),
-          "is never final but has no error");
+      require(hasError(component), component.getName(), "is never final but has no error");
     }
     String reusedOrder = component.reusedOrder();
     require(
@@ -185,6 +193,32 @@ final class PlanChecker {
             || analysis.getComponent(reusedOrder).coordination() == Coordination.ORDER,
         component.getName(),
         "reuses an order that does not exist");
+  }
+
+  /** Arrival order must not replace the event time of a {@code latest} join silently. */
+  private void checkLatestJoin(ComponentAnalysis component) {
+    if (analysis.pipeline().rules().isAtLeast(RuleVersion.V4)
+        && component.coordination() == Coordination.ORDER
+        && component.component() instanceof Component.Join join
+        && join.kind() == Component.JoinKind.LATEST
+        && !join.signature().forceOrder()) {
+      require(
+          hasError(component) || !join.getInputs().stream().allMatch(this::hasSealedTime),
+          component.getName(),
+          "matches inputs with sealed times in arrival order");
+    }
+  }
+
+  private boolean hasSealedTime(Signature.Input input) {
+    return doAllTermsMatch(input, term -> term.isTimed() || term.isEndOfStream())
+        && !doAllTermsMatch(input, SealTerm::isEndOfStream);
+  }
+
+  private boolean hasError(ComponentAnalysis component) {
+    return analysis.diagnostics().stream()
+        .anyMatch(
+            diagnostic ->
+                diagnostic.isError() && component.getName().equals(diagnostic.component()));
   }
 
   private void checkOutput(ComponentAnalysis component, Signature.Output output) {

@@ -4,6 +4,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
@@ -29,9 +30,11 @@ public final class StreamRanges {
 
   private final Map<String, Map<String, Range>> rangesByStream = new HashMap<>();
   private final Map<String, Integer> updateCounts = new HashMap<>();
+  private final RuleVersion rules;
 
   /** Starts with the sources; any other stream has no values until it is updated. */
   public StreamRanges(Pipeline pipeline) {
+    rules = pipeline.rules();
     pipeline
         .getStreamSchemas()
         .forEach(
@@ -124,9 +127,7 @@ public final class StreamRanges {
           inputs.forEach(
               each ->
                   each.fields().forEach((name, range) -> ranges.merge(name, range, Range::span)));
-      case Component.Join join ->
-          join.getRightCopies()
-              .forEach((copy, original) -> copyRange(inputs.getLast(), original, ranges, copy));
+      case Component.Join join -> addRightFields(join, inputs.getLast(), ranges);
       case Component.Aggregate aggregate -> {
         addComputedFields(aggregate.compute(), input, ranges);
         Optional.ofNullable(aggregate.having()).ifPresent(having -> applyCondition(having, ranges));
@@ -140,6 +141,18 @@ public final class StreamRanges {
           Component.Custom _ -> {}
     }
     return ranges;
+  }
+
+  /** An inner join emits only the values of {@code on} that both inputs have. */
+  private void addRightFields(
+      Component.Join join, ExpressionRanges right, Map<String, Range> ranges) {
+    join.getRightCopies().forEach((copy, original) -> copyRange(right, original, ranges, copy));
+    if (rules.isAtLeast(RuleVersion.V4) && join.kind() == Component.JoinKind.INNER) {
+      for (String field : join.on()) {
+        ranges.computeIfPresent(
+            field, (_, left) -> left.intersect(right.fields().getOrDefault(field, left)));
+      }
+    }
   }
 
   private static Map<String, Range> createRanges(Schema schema, Function<Field, Range> range) {

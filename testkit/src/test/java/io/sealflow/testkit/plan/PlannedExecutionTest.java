@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random pipelines through the planner and the real operators, under random schedules of
@@ -69,6 +70,27 @@ class PlannedExecutionTest {
   void timeRangesWithKeySealsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(seed, RandomPipelines.generateTimeRangeChain(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void prefixReleaseBehindReferenceStreamsMatchesOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateReferenceChain(random), random);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void thresholdOnAJoinKeyNeedsNoCoordination(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    String text = RandomPipelines.generateJoinKeyThreshold(random);
+
+    assertThat(
+            Analyzer.analyze(PipelineLoader.loadText(text))
+                .getComponent("crossings")
+                .coordination())
+        .isEqualTo(Coordination.NONE);
+    checkSeed(seed, text, random);
   }
 
   @ParameterizedTest

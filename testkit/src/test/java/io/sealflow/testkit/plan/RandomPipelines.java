@@ -94,6 +94,45 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /**
+   * Returns a pipeline with a component that is released by prefix behind a {@code seal: []}
+   * source.
+   */
+  static String generateReferenceChain(Random random) {
+    RandomPipelines pipelines;
+    do {
+      pipelines = new RandomPipelines(random);
+      pipelines.addSources(
+          RandomSources.generateSource(random, "a"),
+          RandomSources.generateSource(random, "b", "[]"));
+    } while (!pipelines.tryAddPrefixRelease());
+    pipelines.addChain("sorted", random.nextInt(3));
+    return pipelines.generate(0);
+  }
+
+  /** Returns a threshold that is monotone only because an inner join narrows its key. */
+  static String generateJoinKeyThreshold(Random random) {
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources();
+    pipelines.tryAdd("amounts", "type: distinct, input: positive, by: [v]");
+    pipelines.tryAdd("joined", "type: join, inputs: {left: b, right: amounts}, on: [v]");
+    pipelines.tryAdd(
+        "crossings", "type: threshold, input: joined, by: [k, j, s], when: sum(v) > 20");
+    return pipelines.generate(0);
+  }
+
+  private boolean tryAddPrefixRelease() {
+    String definition =
+        random.nextInt(4) == 0
+            ? "type: join, kind: latest, inputs: {left: %s, right: %s}, on: [j]"
+                .formatted(
+                    choose(List.of("a", "both")), choose(List.of("positive", "both", "both")))
+            : createComponent(choose(streams), choose(streams));
+    return (definition.contains("release: prefix") || definition.endsWith("on: [j]"))
+        && definition.matches(".*: (b|both)\\b.*")
+        && tryAdd("sorted", definition);
+  }
+
   private boolean tryAddWindowJoin() {
     String window = choose(List.of("w10", "w100", "w100"));
     tryAdd(

@@ -66,7 +66,11 @@ final class RandomSources {
 
   /** Returns the entry of a random source in {@code sources}. */
   static String generateSource(Random random, String name) {
-    String seal = SEALS.get(random.nextInt(SEALS.size()));
+    return generateSource(random, name, SEALS.get(random.nextInt(SEALS.size())));
+  }
+
+  /** Returns the entry of a random source with {@code seal}. */
+  static String generateSource(Random random, String name, String seal) {
     TimeFields times =
         random.nextBoolean()
             ? MILLISECONDS
