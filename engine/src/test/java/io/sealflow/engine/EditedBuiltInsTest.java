@@ -4,7 +4,6 @@ import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static io.sealflow.engine.PipelineFixture.createRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.planner.Bundles;
@@ -120,19 +119,43 @@ class EditedBuiltInsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900 / value, 900 / value, 1", "value * 2, value * 3, 1", "value * 2, value * 2, 0"})
-  void mapThatMovesBeforeTheOperandsOfItsGuardIsRefusedUnlessItOnlyAddsAnOverflow(
-      String previousExpression, String nextExpression, int refusalCount) {
+  @CsvSource({
+    "900 / (100 - value), 900 / (100 - value)",
+    "value * 2, value * 2",
+    "value * 2, value * 3"
+  })
+  void mapThatMovesBeforeTheOperandsOfItsGuardRunsInALaterMap(
+      String previousExpression, String nextExpression) throws IOException {
     String text =
         "rates: {type: lookup, input: %s, on: [value], table: first.csv, fields: {value: int64, fee: int64}}; valid: {type: filter, input: rates, where: fee > 0}; prices: {type: map, input: %s, add: {price: %s}}; last: {type: map, input: %s, select: {price: price}}";
-    PipelineFixture test =
-        startWithRecords(text.formatted("unique", "valid", previousExpression, "prices"), 1);
+    String previous = text.formatted("unique", "valid", previousExpression, "prices");
+    PipelineFixture test = startWithRecords(previous, 1);
 
-    assertThat(
-            test.analyzeChange(
-                    createBundle(text.formatted("prices", "unique", nextExpression, "valid")))
-                .getRefusals())
-        .hasSize(refusalCount);
+    test.applyChange(createBundle(text.formatted("prices", "unique", nextExpression, "valid")));
+
+    assertThat(finishAndRead(test, "last"))
+        .hasSize(1)
+        .isEqualTo(finishAndRead(startWithRecords(previous, 1), "last"));
+    assertThat(test.drainAndRead("errors")).isEmpty();
+  }
+
+  @Test
+  void arithmeticThatFitsInNoMapBehindItsGuardIsRefused() {
+    String lookup =
+        "rates: {type: lookup, input: %s, on: [value], table: first.csv, fields: {value: int64, fee: int64}}; ";
+    PipelineFixture test =
+        startWithRecords(
+            lookup.formatted("unique")
+                + "valid: {type: filter, input: rates, where: fee > 0}; last: {type: map, input: valid, add: {price: value * 2}}",
+            1);
+    String next =
+        lookup.formatted("prices")
+            + "prices: {type: map, input: unique, add: {price: value * 2}}; last: {type: filter, input: rates, where: fee > 0}";
+
+    assertThat(test.analyzeChange(createBundle(next)).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("an expression that can fail");
   }
 
   @Test
@@ -146,7 +169,7 @@ class EditedBuiltInsTest {
 
     test.pipeline.finish();
     assertThat(test.drainAndRead("last")).containsExactly(List.of(0L));
-    assumeTrue(test.drainAndRead("errors").isEmpty(), "expected failure: the value 100 overflows");
+    assertThat(test.drainAndRead("errors")).isEmpty();
   }
 
   @Test

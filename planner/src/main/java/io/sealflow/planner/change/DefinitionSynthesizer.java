@@ -71,7 +71,83 @@ final class DefinitionSynthesizer {
   Map<String, List<EarlierDefinition>> synthesizeDefinitions() {
     applyImprovements(this::findEdits, PathDifference::getDistance);
     applyImprovements(this::findGuardEdits, PathDifference::countMissingGuards);
+    for (boolean hasMoved = true; hasMoved; ) {
+      hasMoved = moveUnguardedResult();
+    }
     return definitions;
+  }
+
+  /**
+   * Moves a result of a map that precedes the operands of its guard, such as a lookup's fields, to
+   * a map behind that guard. Returns false if no such move leaves the fields of all readers equal.
+   */
+  private boolean moveUnguardedResult() {
+    Map<String, List<EarlierDefinition>> previous = definitions;
+    List<PathDifference> differences = compareReaders(previous);
+    for (PathDifference difference : differences) {
+      for (PathDifference.UnguardedValue value : difference.unguardedValues()) {
+        definitions = applyEdit(removeResults(value));
+        applyImprovements(this::findEdits, PathDifference::getDistance);
+        applyImprovements(this::findGuardEdits, PathDifference::countMissingGuards);
+        if (isImprovement(
+                differences, compareReaders(definitions), PathDifference::countMissingGuards)
+            && keepsAddedFields(previous)) {
+          return true;
+        }
+        definitions = previous;
+      }
+    }
+    return false;
+  }
+
+  /** Returns an edit that replaces each numeric result that computes {@code value} by 0. */
+  private Map<String, EarlierDefinition> removeResults(PathDifference.UnguardedValue value) {
+    Map<String, EarlierDefinition> edit = new HashMap<>();
+    for (Step step : value.path().steps()) {
+      List<NamedExpression> results = new ArrayList<>(step.definition().results());
+      results.replaceAll(
+          result ->
+              computesValue(result.expression(), step, value.id())
+                  ? new NamedExpression(result.name(), replaceByZero(result.expression()))
+                  : result);
+      if (canHaveDefinitions.test(step.component().getName())
+          && !results.equals(step.definition().results())) {
+        edit.put(step.component().getName(), step.definition().withExpressions(null, results));
+      }
+    }
+    return edit;
+  }
+
+  private boolean computesValue(Expression expression, Step step, int valueId) {
+    return !expression.getOperands().isEmpty()
+        && (initialValues.describeExpression(expression, step.fields()).id() == valueId
+            || expression.getOperands().stream()
+                .anyMatch(operand -> computesValue(operand, step, valueId)));
+  }
+
+  private static Expression replaceByZero(Expression expression) {
+    return switch (expression.type()) {
+      case INT64 -> new Expression.Literal(FieldType.INT64, 0L);
+      case FLOAT64 -> new Expression.Literal(FieldType.FLOAT64, 0.0);
+      default -> expression;
+    };
+  }
+
+  /** {@link #compareReaders} omits the fields that the running pipeline lacks at a reader. */
+  private boolean keepsAddedFields(Map<String, List<EarlierDefinition>> previous) {
+    DelayedValues expected = comparison.describeValues(previous, version);
+    DelayedValues actual = comparison.describeValues(definitions, version);
+    for (Reader reader : readers) {
+      String stream = reader.newStream();
+      if (stream != null
+          && PathDifference.of(
+                      expected.findPaths(stream), actual.findPaths(stream), reader.fields())
+                  .getDistance()
+              > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void applyImprovements(

@@ -272,20 +272,9 @@ final class DelayedValueComparison {
     if (difference.getDistance() > 0) {
       return Optional.of(difference.describeFirst());
     }
-    return difference.unguardedValues().stream()
-            .allMatch(
-                value ->
-                    value.canBeAdded() && isUnguardedInNewPipeline(reader, value.id(), version))
+    return difference.unguardedValues().isEmpty()
         ? Optional.empty()
         : Optional.of("the filters before an expression that can fail");
-  }
-
-  private boolean isUnguardedInNewPipeline(Reader reader, int valueId, long version) {
-    PathDifference difference = comparePaths(reader, describeValues(Map.of(), version), version);
-    return Stream.concat(
-            difference.unguardedValues().stream(),
-            difference.pairs().stream().flatMap(pair -> pair.findUnguardedValues().stream()))
-        .anyMatch(value -> value.id() == valueId);
   }
 
   /** Returns the built-ins of both pipelines before {@code reader}. */

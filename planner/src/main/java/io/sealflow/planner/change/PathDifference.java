@@ -23,10 +23,8 @@ record PathDifference(
    * A value that can fail in {@code path} for a row that the expected path drops first.
    *
    * @param missingGuards see {@link DelayedValues.Evaluation#findMissingGuards}
-   * @param canBeAdded whether a change may add such a value without a refusal, because it can only
-   *     overflow or belongs to an added field
    */
-  record UnguardedValue(Path path, int id, List<Value> missingGuards, boolean canBeAdded) {
+  record UnguardedValue(Path path, int id, List<Value> missingGuards) {
     /** Returns the condition that contains the value; empty for a field. */
     Optional<Value> findCondition() {
       return Optional.ofNullable(Objects.requireNonNull(path.evaluations().get(id)).conditionId())
@@ -106,10 +104,8 @@ record PathDifference(
                         .map(guard -> Objects.requireNonNull(expected.conditions().get(guard)))
                         .toList();
                 if (!guards.isEmpty()) {
-                  boolean canBeAdded =
-                      !actual.failingValues().containsKey(id)
-                          || findAddedFieldIds(expected, actual).contains(id);
-                  values.add(new UnguardedValue(actual, id, guards, canBeAdded));
+
+                  values.add(new UnguardedValue(actual, id, guards));
                 }
               });
       return values;
