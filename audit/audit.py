@@ -69,6 +69,8 @@ def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, ki
     cluster.set_product(product)
     cluster.start_nodes(cluster.nodes)
     cluster.wait_until_recovered()
+    if not had_checksums:
+        cluster.accept_released_cursors()
 
 
 def run_local_audit(arguments: argparse.Namespace) -> bool:

@@ -146,6 +146,9 @@ class Cluster:
     def drain_node(self, node: Node, *options: str) -> None:
         self._product.run_command("cluster", "drain", node.name, "--cluster", self.file, *options)
 
+    def accept_released_cursors(self) -> None:
+        self._product.run_command("cluster", "accept-cursors", "--cluster", self.file)
+
     def delete_data(self) -> None:
         shutil.rmtree(self._directory / "data")
 

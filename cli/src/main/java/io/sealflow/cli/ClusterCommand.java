@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       ClusterUrlCommand.class,
       ClusterDrainCommand.class,
       ClusterAcceptLossCommand.class,
+      ClusterAcceptCursorsCommand.class,
       ClusterSkipRecordCommand.class,
       ClusterStopCommand.class
     })

@@ -2,6 +2,7 @@ package io.sealflow.cli;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
+import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
@@ -109,9 +110,11 @@ final class ConsumeCommand implements Callable<Integer> {
         && !consumer.isBehindSubscription()) {
       consumer.commit(committed).join();
     }
+    MissedRecords missed = reportMissedRecords(consumer, null);
     long commitNanos = System.nanoTime();
     while (!copier.isAtLimit() && !isFinished(consumer, ends)) {
       copier.copyBatches();
+      missed = reportMissedRecords(consumer, missed);
       if (output.checkError()) {
         throw new IOException("cannot write to standard output");
       }
@@ -128,6 +131,19 @@ final class ConsumeCommand implements Callable<Integer> {
       }
     }
     return commitCursor(consumer, copier.getCursor());
+  }
+
+  /**
+   * Prints and returns the records that {@code consumer} has missed, unless they are {@code
+   * reported}.
+   */
+  private @Nullable MissedRecords reportMissedRecords(
+      SinkConsumer consumer, @Nullable MissedRecords reported) {
+    MissedRecords missed = consumer.getMissedRecords();
+    if (missed != null && !missed.equals(reported)) {
+      spec.commandLine().getErr().println("missed: " + missed);
+    }
+    return missed;
   }
 
   /**

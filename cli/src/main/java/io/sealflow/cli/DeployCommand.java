@@ -3,8 +3,9 @@ package io.sealflow.cli;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.protocol.env.NodeRole;
-import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
@@ -62,7 +63,7 @@ final class DeployCommand implements Callable<Integer> {
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
       MemoryCheck.checkBundle(client, bundle);
-      if (!hasDeployedInputs(client.getAdminClient(), bundle)) {
+      if (!hasDeployedInputs(client.getAdminClient(), bundle, topology)) {
         client.getAdminClient().deploy(bundle, topology).join();
       }
       client.getAdminClient().waitUntilReady(READY_TIMEOUT).join();
@@ -79,16 +80,18 @@ final class DeployCommand implements Callable<Integer> {
   /**
    * Ignores the plan, which differs after an upgrade or a replacement although the files do not.
    */
-  private static boolean hasDeployedInputs(AdminClient admin, Bundle bundle) {
+  private static boolean hasDeployedInputs(AdminClient admin, Bundle bundle, Topology topology) {
     Deployment deployment = admin.getStatus().join().deployment();
-    return deployment != null
-        && computeInputFingerprint(admin.downloadBundle(deployment).join())
-            .equals(computeInputFingerprint(bundle));
-  }
-
-  private static String computeInputFingerprint(Bundle bundle) {
-    Bundle inputs =
-        new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), bundle.options());
-    return BundleEncoding.createChunks(inputs).getFirst().fingerprint();
+    if (deployment == null) {
+      return false;
+    }
+    Bundle deployed = ReleasedBundles.addMissingPlan(admin.downloadBundle(deployment).join());
+    boolean isEqual = RetentionChanges.areEqualApartFromRetention(deployed, bundle);
+    if (isEqual && !deployment.withRetentionsOf(topology).equals(deployment)) {
+      throw new CommandException(
+          ExitStatus.INVALID_INPUT,
+          "the pipeline is deployed with another retention; pass --replace to change it");
+    }
+    return isEqual;
   }
 }

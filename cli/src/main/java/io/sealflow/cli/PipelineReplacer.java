@@ -74,6 +74,10 @@ final class PipelineReplacer {
     }
     long startNanos = System.nanoTime();
     PipelineVersion version = replacements.replace(checked.change(), options.getTimeout()).join();
+    if (checked.change().changesOnlyRetention()) {
+      output.printf("Version %d continues with the new retention.%n", version.number());
+      return;
+    }
     output.printf(
         "Version %d of %s is active after seal step %d.%n",
         version.number(), checked.change().topology().name(), version.start().step());

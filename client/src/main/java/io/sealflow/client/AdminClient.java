@@ -23,6 +23,7 @@ import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.control.StorageRequests;
+import io.sealflow.protocol.control.SubscriptionRequests.AcceptReleasedCursors;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
@@ -327,6 +328,11 @@ public final class AdminClient {
   /** Fails with UNAVAILABLE unless {@code deletionToken} is that of {@link #getLastDeletion}. */
   public CompletableFuture<Done> deleteSubscription(String sink, String name, long deletionToken) {
     return sendCall(new DeleteSubscription(sink, name, deletionToken));
+  }
+
+  /** Lets the cursors of release 0.1.0 continue. One from before a restore would skip records. */
+  public CompletableFuture<Done> acceptReleasedCursors() {
+    return sendCall(new AcceptReleasedCursors());
   }
 
   /** Returns when the deletion of the subscription {@code name} was last requested. */

@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
+import io.sealflow.protocol.control.ReplacementMessages.SetRetentions;
 import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
 import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -37,7 +38,7 @@ public final class ReplacementClient {
    * @param activeVersion the version against which it was checked
    * @param topology the plan of {@code bundle}
    * @param components by name, the state with which each component starts
-   * @param appliesRetentionAtOnce see {@link StartReplacement}
+   * @param changesOnlyRetention whether the active version continues, with the new retentions
    * @param jarIncompatibilities by name, why components of the active version cannot run the new
    *     jars; null if the jars are unchanged
    */
@@ -48,7 +49,7 @@ public final class ReplacementClient {
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
       List<String> sourcesSealedAhead,
-      boolean appliesRetentionAtOnce,
+      boolean changesOnlyRetention,
       @Nullable Map<String, String> jarIncompatibilities) {}
 
   private final EventLoop loop;
@@ -68,11 +69,19 @@ public final class ReplacementClient {
   /**
    * Switches to {@code change} at a barrier, and returns the activated version. Fails with CONFLICT
    * if the switch was refused or cancelled, in which case the active version continues. After
-   * UNAVAILABLE the outcome is unknown.
+   * UNAVAILABLE the outcome is unknown. A change of retentions alone needs no barrier, and returns
+   * the active version.
    *
    * @param timeout the switch is cancelled if the shards have not reached the barrier by then
    */
   public CompletableFuture<PipelineVersion> replace(Change change, Duration timeout) {
+    if (change.changesOnlyRetention) {
+      return client
+          .getAdminClient()
+          .sendCall(new SetRetentions(change.activeVersion, change.topology))
+          .thenCompose(done -> getStatus())
+          .thenApply(status -> status.getVersions().getActive());
+    }
     List<BundleChunk> chunks = BundleEncoding.createChunks(change.bundle);
     Deployment planned =
         new Deployment(change.topology, chunks.get(0).fingerprint(), chunks.size());
@@ -100,7 +109,6 @@ public final class ReplacementClient {
                     change.components,
                     change.futureDatedSources,
                     change.sourcesSealedAhead,
-                    change.appliesRetentionAtOnce,
                     timeout.toMillis())));
   }
 
@@ -218,9 +226,6 @@ public final class ReplacementClient {
         "the replacement was cancelled, and the deployed pipeline continues: "
             + (latest != null && isOwn
                 ? latest.cancelReason()
-                : "another replacement has followed it")
-            + (isOwn && request.appliesRetentionAtOnce()
-                ? ". The new retention is in effect; if a journal is full, repeat the command once that has freed it"
-                : ""));
+                : "another replacement has followed it"));
   }
 }

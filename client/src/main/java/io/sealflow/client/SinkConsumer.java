@@ -25,6 +25,7 @@ public final class SinkConsumer implements AutoCloseable {
   private SinkLogs sinkLogs;
   private Schema schema;
   private Cursor cursor;
+  private @Nullable MissedRecords missedRecords;
   private SinkFetcher.@Nullable Failure failure;
   private CompletableFuture<String> refusal = new CompletableFuture<>();
   private PendingResults commits = new PendingResults();
@@ -35,11 +36,13 @@ public final class SinkConsumer implements AutoCloseable {
       SinkFetcher fetcher,
       SinkLogs sinkLogs,
       Cursor start,
+      @Nullable MissedRecords missedRecords,
       @Nullable SubscriptionCommitter committer) {
     this.loop = loop;
     this.fetcher = fetcher;
     this.sinkLogs = sinkLogs;
     this.committer = committer;
+    this.missedRecords = missedRecords;
     schema = sinkLogs.getSchema();
     cursor = start;
   }
@@ -80,6 +83,15 @@ public final class SinkConsumer implements AutoCloseable {
   /** Returns the cursor after all records that {@link #poll} has returned. */
   public Cursor getCursor() {
     return cursor;
+  }
+
+  /**
+   * Returns the deleted records that precede the first one of this consumer, or null if there are
+   * none or if it continues a cursor or a commit. Without a subscription, a deletion can move the
+   * start until {@link #poll} returns a batch or {@link #hasCaughtUp} is true.
+   */
+  public @Nullable MissedRecords getMissedRecords() {
+    return missedRecords;
   }
 
   /** Returns whether {@link #poll} has returned all records that the sink held at the opening. */
@@ -137,6 +149,7 @@ public final class SinkConsumer implements AutoCloseable {
               markers.slot(), cursor.getLog(markers.slot()).skipMarkers(markers.count()));
     } else if (item instanceof SinkFetcher.MovedStart moved) {
       cursor = cursor.withLog(moved.slot(), LogCursor.atOffset(moved.offset()));
+      missedRecords = moved.missed();
     }
     return null;
   }

@@ -9,11 +9,11 @@ import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.WithheldSinks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -125,10 +125,17 @@ public final class SinkConsumers {
 
   /** Precedes the creation of a subscription, which would retain the sink's records for good. */
   private CompletableFuture<ConsumerOptions> validateOptions(ConsumerOptions options) {
+    if (WithheldSinks.containsSink(metadata, options.sink())) {
+      throw new ConsumerException(
+          ConsumerException.Code.UNAVAILABLE,
+          ("the sink '%s' is withheld, because the rules of an earlier release can give it wrong"
+                  + " records; 'sealflow cluster status' names the remedy for outdated_rules")
+              .formatted(options.sink()));
+    }
     Cursor cursor = options.cursor();
     return cursor == null
         ? CompletableFuture.completedFuture(options)
-        : validateCursor(options, cursor)
+        : validateCursor(options, cursor, false)
             .thenApply(valid -> options.withCursor(skipDeletedMarkers(options, valid)));
   }
 
@@ -207,7 +214,14 @@ public final class SinkConsumers {
                       logs,
                       valid,
                       options.cursor() == null && committer == null);
-              return new SinkConsumer(loop, fetcher, logs, valid, committer);
+              boolean isNew =
+                  options.cursor() == null
+                      && (committer == null || committer.getOpenedCursor() == null);
+              MissedRecords missed =
+                  isNew
+                      ? MissedRecords.findDeleted(metadata, logs.name(), loop.getWallClockMillis())
+                      : null;
+              return new SinkConsumer(loop, fetcher, logs, valid, missed, committer);
             });
   }
 
@@ -219,7 +233,7 @@ public final class SinkConsumers {
     Cursor committed = committer == null ? null : committer.getOpenedCursor();
     return committed == null
         ? createCursor(validOptions, committer)
-        : validateCursor(validOptions, committed);
+        : validateCursor(validOptions, committed, true);
   }
 
   /** Returns the start of a subscription without a commit, or else the oldest retained record. */
@@ -234,18 +248,43 @@ public final class SinkConsumers {
     ToLongFunction<LogId> getOffset =
         committer == null ? metadata::getTruncationOffset : log -> offsets.getOrDefault(log, 0L);
     return waitForVersion(options, version -> lastOutput < version.outputs().end())
+        .thenCompose(done -> waitUntil(options, () -> describeUnknownDeletion(offsets)))
         .thenApply(
             done ->
                 resolveSink(options)
                     .createCursorInAnyVersion(HistoryPosition.getLatest(metadata), getOffset));
   }
 
-  private CompletableFuture<Cursor> validateCursor(ConsumerOptions options, Cursor cursor) {
+  /**
+   * A subscription starts at the leader's truncation offsets, which the local metadata may lack.
+   */
+  private @Nullable String describeUnknownDeletion(Map<LogId, Long> startOffsets) {
+    return startOffsets.entrySet().stream()
+            .allMatch(start -> start.getValue() <= metadata.getTruncationOffset(start.getKey()))
+        ? null
+        : "the sink's last deletion did not become known";
+  }
+
+  /**
+   * A cursor without a history is valid if it precedes all records, or if it {@code isCommitted} in
+   * a subscription, because a restore takes that back together with the logs.
+   */
+  private CompletableFuture<Cursor> validateCursor(
+      ConsumerOptions options, Cursor cursor, boolean isCommitted) {
     SinkLogs logs = resolveSink(options);
     if (cursor.getSinkId() != logs.id()) {
       return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
     }
-    return checkCursorHistory(logs, cursor, options.timeout())
+    HistoryPosition history = cursor.getHistory();
+    boolean isKnown =
+        history.equals(HistoryPosition.UNKNOWN)
+            ? isCommitted
+                || !logs.getLogsOf(cursor).createCursor(history, log -> 0).isBehind(cursor)
+            : history.isContainedIn(metadata);
+    // The local copy may lag, so only the leader can tell that a position is lost.
+    return (isKnown
+            ? CompletableFuture.completedFuture(true)
+            : checkHistory(history, options.timeout()))
         .thenCompose(
             contained ->
                 contained
@@ -253,24 +292,6 @@ public final class SinkConsumers {
                         options, version -> version.number() >= cursor.getPipelineVersion())
                     : CompletableFuture.failedFuture(logs.createLostHistoryError(cursor)))
         .thenCompose(done -> checkSuffixes(options, cursor));
-  }
-
-  private CompletableFuture<Boolean> checkCursorHistory(
-      SinkLogs logs, Cursor cursor, Duration timeout) {
-    HistoryPosition history = cursor.getHistory();
-    if (history.equals(HistoryPosition.UNKNOWN)) {
-      List<LogId> cursorLogs = logs.getLogsOf(cursor).logs();
-      List<LogPosition> readEnds =
-          IntStream.range(0, cursorLogs.size())
-              .mapToObj(
-                  slot -> new LogPosition(cursorLogs.get(slot), cursor.getLog(slot).getSuffixEnd()))
-              .toList();
-      return checkHistory(history, readEnds, timeout);
-    }
-    // The local copy may lag, so only the leader can tell that a position is lost.
-    return history.isContainedIn(metadata)
-        ? CompletableFuture.completedFuture(true)
-        : checkHistory(history, List.of(), timeout);
   }
 
   /** A restore starts a timeline, so a cursor of the latest one needs no comparison. */
@@ -308,40 +329,25 @@ public final class SinkConsumers {
                 : "the cursor's pipeline version did not become known");
   }
 
-  private CompletableFuture<Boolean> checkHistory(
-      HistoryPosition position, List<LogPosition> readEnds, Duration timeout) {
+  private CompletableFuture<Boolean> checkHistory(HistoryPosition position, Duration timeout) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    sendHistoryCheck(new SubscriptionRequests.CheckHistory(position, readEnds), timeout, result);
-    return result;
-  }
-
-  private void sendHistoryCheck(
-      SubscriptionRequests.CheckHistory request,
-      Duration timeout,
-      CompletableFuture<Boolean> result) {
-    long startNanos = loop.getMonotonicNanos();
     controllers.call(
-        request,
+        new SubscriptionRequests.CheckHistory(position),
         timeout,
         reply -> result.complete(reply.isContained()),
-        failure -> {
-          Duration remaining =
-              timeout.minusNanos(loop.getMonotonicNanos() - startNanos).minus(HISTORY_CHECK_PERIOD);
-          if (failure.getCode() == ControlException.Code.UNAVAILABLE && remaining.toMillis() > 0) {
-            loop.schedule(HISTORY_CHECK_PERIOD, () -> sendHistoryCheck(request, remaining, result));
-          } else {
-            result.completeExceptionally(failure);
-          }
-        });
+        result::completeExceptionally);
+    return result;
   }
 
   /** Detects a restore of the cluster while this client stays connected. */
   private void monitorHistory() {
+    HistoryPosition latest = HistoryPosition.getLatest(metadata);
     var unused =
-        checkHistory(HistoryPosition.getLatest(metadata), List.of(), HISTORY_CHECK_PERIOD)
+        checkHistory(latest, HISTORY_CHECK_PERIOD)
             .whenComplete(
                 (isContained, failure) -> {
-                  isHistoryLost = failure == null && !isContained;
+                  isHistoryLost =
+                      failure == null && !isContained && !latest.equals(HistoryPosition.UNKNOWN);
                   if (!isHistoryLost) {
                     loop.schedule(HISTORY_CHECK_PERIOD, this::monitorHistory);
                   }

@@ -12,6 +12,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.WithheldSinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class SinkFetcher {
   record NextVersion(SinkLogs logs, HistoryPosition history) implements Item {}
 
   /** The log in {@code slot}, of which nothing has been read, now starts at {@code offset}. */
-  record MovedStart(int slot, long offset) implements Item {}
+  record MovedStart(int slot, long offset, @Nullable MissedRecords missed) implements Item {}
 
   /** The next {@code count} entries of the log in {@code slot} are deleted, and had no rows. */
   record DeletedMarkers(int slot, long count) implements Item {}
@@ -83,6 +84,7 @@ final class SinkFetcher {
   private boolean startsAtOldest;
 
   private boolean isStopped;
+  private boolean isWithheld;
 
   SinkFetcher(
       EventLoop loop,
@@ -215,7 +217,7 @@ final class SinkFetcher {
 
   private void updatePause() {
     boolean isFull = queuedBytes.get() >= MAX_QUEUED_BYTES;
-    subscriptions.forEach(subscription -> subscription.setPaused(isFull));
+    subscriptions.forEach(subscription -> subscription.setPaused(isFull || isWithheld));
   }
 
   private void checkPosition() {
@@ -223,6 +225,10 @@ final class SinkFetcher {
       return;
     }
     endQuery.checkVersion();
+    if (isWithheld != WithheldSinks.containsSink(metadata, sinkLogs.name())) {
+      isWithheld = !isWithheld;
+      updatePause();
+    }
     if (advanceToRetainedEntries()) {
       closeSubscriptions();
       subscribeToLogs();
@@ -265,7 +271,11 @@ final class SinkFetcher {
       long startOffset = metadata.getTruncationOffset(sinkLogs.logs().get(slot));
       if (startOffset > offsets[slot] && !isAfterOpeningEnd(slot, startOffset)) {
         offsets[slot] = startOffset;
-        queue.add(new MovedStart(slot, startOffset));
+        queue.add(
+            new MovedStart(
+                slot,
+                startOffset,
+                MissedRecords.findDeleted(metadata, sinkLogs.name(), loop.getWallClockMillis())));
         hasMoved = true;
       }
     }

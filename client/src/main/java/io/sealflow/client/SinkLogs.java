@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.topology.Sink;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -112,6 +113,12 @@ record SinkLogs(
   }
 
   ConsumerException createLostHistoryError(Cursor cursor) {
+    if (cursor.getHistory().equals(HistoryPosition.UNKNOWN)) {
+      return new ConsumerException(
+          ConsumerException.Code.INVALID_CURSOR,
+          "the cursor %s of the sink '%s' %s"
+              .formatted(cursor, name, ReleasedCursorAcceptance.REFUSAL));
+    }
     return new ConsumerException(
         ConsumerException.Code.INVALID_CURSOR,
         ("the cursor %s of the sink '%s' is from a history that this cluster does not have, as"

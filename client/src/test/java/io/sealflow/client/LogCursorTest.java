@@ -21,7 +21,7 @@ class LogCursorTest {
       long offset, long lastRowsOffset, long expectedCount) {
     ClusterMetadata metadata = new ClusterMetadata();
     Truncation truncation =
-        new Truncation(GROUP, new long[] {10}, 0, List.of(RecordEnd.ofUnknownPrefix(5)));
+        new Truncation(GROUP, new long[] {10}, 0, List.of(RecordEnd.ofUnknownPrefix(5)), 0);
     metadata.applyDelta(1, new MetadataDelta(List.of(truncation), List.of(), null, 0));
     LogCursor cursor = new LogCursor(offset, 0, offset - lastRowsOffset, 1);
 

@@ -2,7 +2,6 @@ package io.sealflow.engine;
 
 import static io.sealflow.engine.ChangedLogicTest.finishAndRead;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.model.RuleVersion;
 import io.sealflow.planner.Bundles;
@@ -58,7 +57,7 @@ class ChangedJoinTest {
     for (int key = 0; key < KEY_COUNT; key++) {
       test.append("limits", storedTimes[key], key, -key);
     }
-    test.applyChange(Bundles.create(text.formatted(false), Map.of("shards", "2")));
+    test.applyChange(Bundles.create(text.formatted(false), Map.of("shards", "2")), "checked");
 
     List<List<Object>> expected = new ArrayList<>();
     for (int key = 0; key < KEY_COUNT; key++) {
@@ -81,7 +80,7 @@ class ChangedJoinTest {
   }
 
   @Test
-  void latestJoinMatchesNoLaterRowThatItStoredInArrivalOrder() throws IOException {
+  void latestJoinLeavesArrivalOrderOnlyIfThatIsAccepted() {
     String text =
         SOURCES
             + """
@@ -93,14 +92,11 @@ class ChangedJoinTest {
     PipelineFixture test = PipelineFixture.load(text.formatted(true), RuleVersion.CURRENT);
     test.append("limits", 10, 1, 100, 30, 1, 300);
 
-    test.applyChange(Bundles.create(text.formatted(false), Map.of()));
-    test.append("payments", 20, 1, 0);
-
-    var rows = finishAndRead(test, "last");
-    assertThat(rows).hasSize(1);
-    assumeTrue(
-        rows.equals(List.of(List.of("100"))),
-        "expected failure: the row of time 10 was overwritten");
+    // A payment of time 20 would get the row of time 30, which has overwritten that of time 10.
+    assertThat(test.analyzeChange(Bundles.create(text.formatted(false), Map.of())).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("leaves arrival order", "--accept checked");
   }
 
   @Test

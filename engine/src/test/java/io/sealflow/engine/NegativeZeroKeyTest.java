@@ -10,9 +10,11 @@ import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.seal.SealMap;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,12 +49,13 @@ class NegativeZeroKeyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void customStateMoves(boolean isCommutative) throws IOException {
+  void customStateMovesOnceThatIsAccepted(boolean isCommutative) throws IOException {
     checkResults(
         "type: custom, class: '%s', parameters: {rate: 1}, inputs: {in: rows}, outputs: {out: {total: int64}}, paths: [{from: in, to: out, label: OW, gate: [zero, hour], final: true, commutative: %s}]"
             .formatted(ChangedLogicTest.Fees.class.getName(), isCommutative),
         "subject.out",
-        -1);
+        -1,
+        "subject");
   }
 
   /** Counts the records of a partition. */
@@ -132,14 +135,15 @@ class NegativeZeroKeyTest {
     PipelineFixture test = PipelineFixture.load(PipelineFixture.getText(text), RuleVersion.V1);
     test.append("events", 1, 1, firstValue, secondTime, 1, secondValue);
     test.pipeline.seal("events", SealMap.ofAllKeys(1000));
-    test.applyChange(text);
+    test.applyChange(text, "subject");
     test.append("events", 3000, 1, -32);
 
     assertThat(finishAndRead(test, "subject")).map(List::getLast).containsExactly(expectedValue);
   }
 
   /** With a negative {@code sign}, no record before the switch has the key 0.0. */
-  private static void checkResults(String definition, String sink, long sign) throws IOException {
+  private static void checkResults(
+      String definition, String sink, long sign, String... acceptedNames) throws IOException {
     String text = PIPELINE.formatted(definition, sink);
     for (long memoryLimitBytes : new long[] {1, Long.MAX_VALUE}) {
       PipelineFixture reference = new PipelineFixture(text);
@@ -150,7 +154,11 @@ class NegativeZeroKeyTest {
         each.pipeline.seal("events", SealMap.ofAllKeys(1000));
       }
 
-      test.applyChange(text);
+      assertThat(
+              test.analyzeChange(Bundles.create(PipelineFixture.getText(text), Map.of()))
+                  .getRefusals())
+          .hasSameSizeAs(acceptedNames);
+      test.applyChange(text, acceptedNames);
 
       List.of(test, reference).forEach(each -> each.append("events", 3000, 2, -32, 3001, 5, 64));
       assertThat(finishAndRead(test, sink))

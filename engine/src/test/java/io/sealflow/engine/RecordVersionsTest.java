@@ -490,7 +490,8 @@ class RecordVersionsTest {
         plan.catalog()
             .withHistory(
                 new StateHistory(
-                    Map.of(), List.of(), versions, List.of(), List.of(), false, List.of()))
+                    Map.of(), List.of(), versions, List.of(), List.of(), false, List.of(),
+                    List.of()))
             .withJars(List.of())
             .createFactory(plan.graph().getPipeline().components().getFirst())
             .createOperator(

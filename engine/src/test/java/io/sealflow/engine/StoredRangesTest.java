@@ -1,14 +1,16 @@
 package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
+import io.sealflow.planner.change.RuleCorrections;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.topology.Bundle;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -140,7 +142,7 @@ class StoredRangesTest {
   }
 
   @Test
-  void thresholdOfAnEarlierReleaseIsRefusedOnlyIfItsOperandsChange() {
+  void thresholdOfAnEarlierReleaseKeepsItsOrderUntilItIsAccepted() {
     String text = COMPONENTS.formatted(50, 10) + UNORDERED;
     Bundle running = Bundles.planBundle(createBundle(text), RuleVersion.V2);
     for (String next :
@@ -148,28 +150,49 @@ class StoredRangesTest {
       ChangeReport report = analyzeReplacedVersion(running, createBundle(next));
       assertThat(report.getRefusals()).isEmpty();
       running = report.bundle();
+      assertOrdered(report);
     }
 
-    assertRefused(analyzeReplacedVersion(running, createBundle(50, 50, UNORDERED)));
+    assertOrdered(analyzeReplacedVersion(running, createBundle(50, 50, UNORDERED)));
+    Bundle accepted = applyChange(running, createBundle(text), "alerts");
+    assertThat(getCoordination(applyChange(accepted, createBundle(text))))
+        .isEqualTo(Coordination.NONE);
   }
 
   @Test
-  void upgradeChecksAnUnorderedThresholdThatAnEarlierReleaseHasReplaced() {
+  void upgradeOrdersAnUnorderedThresholdThatAnEarlierReleaseHasReplaced() {
     Bundle released = Bundles.planBundle(createBundle(50, 50, UNORDERED), RuleVersion.V2);
     assertRefused(analyzeChange(createBundle(10, 50, ORDERED), createBundle(50, 50, UNORDERED)));
 
     ChangeReport upgrade = analyzeReplacedVersion(released, createBundle(50, 50, UNORDERED));
 
-    assumeTrue(
-        !upgrade.getRefusals().isEmpty(),
-        "expected failure: stored amounts below 50 are not considered");
+    assertOrdered(upgrade);
+    assertThat(getCoordination(applyChange(released, createBundle(50, 50, UNORDERED))))
+        .isEqualTo(Coordination.NONE);
   }
 
   @Test
-  void exemptionDoesNotCoverAnotherOperandThatCanFail() {
+  void upgradeOrdersAThresholdThatThePreviousUpgradeLeftUnordered() {
+    Bundle current = createBundle(50, 50, UNORDERED);
+    Bundle released = Bundles.planBundle(current, RuleVersion.V2);
+    var running =
+        new ChangeAnalyzer.Running(
+            released, Map.of(), Map.of(), List.of(), List.of(), List.of(), true, Set.of());
+    Bundle previous =
+        ChangeAnalyzer.analyze(
+                running, Bundles.planBundle(current, RuleVersion.V3), Set.of("alerts"), Set.of())
+            .bundle();
+
+    assertThat(RuleCorrections.findCorrectedNames(previous, StoredPlans.read(current), true))
+        .contains("alerts");
+    assertOrdered(analyzeReplacedVersion(previous, current));
+  }
+
+  @Test
+  void thresholdOfAnEarlierReleaseIsOrderedWithAnotherOperandThatCanFail() {
     Bundle released = Bundles.planBundle(createBundle(50, 10, UNORDERED), RuleVersion.V2);
 
-    assertRefused(
+    assertOrdered(
         analyzeReplacedVersion(
             released,
             createBundle(50, 10, UNORDERED.replace(">= 100", ">= 100 OR 900 / fee > 9"))));
@@ -226,6 +249,18 @@ class StoredRangesTest {
     assertThat(analyzeChange(running, createBundle(60, 50, UNORDERED)).getRefusals()).isEmpty();
   }
 
+  private static void assertOrdered(ChangeReport report) {
+    assertThat(report.getRefusals()).isEmpty();
+    assertThat(report.getStarts()).containsEntry("alerts", ComponentStart.RESTORED);
+    assertThat(getCoordination(report.bundle())).isEqualTo(Coordination.ORDER);
+    assertThat(StoredPlans.read(report.bundle()).topology().stages())
+        .anyMatch(stage -> stage.components().contains("alerts") && stage.mode().isOrdered());
+  }
+
+  private static Coordination getCoordination(Bundle bundle) {
+    return Bundles.analyze(bundle).getComponent("alerts").coordination();
+  }
+
   private static void assertRefused(ChangeReport report) {
     assertThat(report.getRefusals())
         .singleElement()
@@ -275,7 +310,7 @@ class StoredRangesTest {
   private static ChangeReport analyzeReplacedVersion(Bundle running, Bundle next) {
     return ChangeAnalyzer.analyze(
         new ChangeAnalyzer.Running(
-            running, Map.of(), Map.of(), List.of(), List.of(), List.of(), true),
+            running, Map.of(), Map.of(), List.of(), List.of(), List.of(), true, Set.of()),
         next,
         Set.of(),
         Set.of());

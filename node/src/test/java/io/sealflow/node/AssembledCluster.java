@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
+import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -28,6 +29,7 @@ final class AssembledCluster {
   private final Set<SimulatedNode> nodesWithoutBackup = new HashSet<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
+  private boolean upgradesRules = true;
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
     this(simulation, nodes, WorkerSettings.DEFAULT);
@@ -69,7 +71,9 @@ final class AssembledCluster {
                       journalSettings,
                       this.workerSettings,
                       FeedServer.DEFAULT_PEERS_PER_TICK,
-                      new CurrentRulesPlanner(context.loop()))));
+                      upgradesRules
+                          ? new CurrentRulesPlanner(context.loop())
+                          : UpgradePlanner.NONE)));
     }
   }
 
@@ -125,5 +129,10 @@ final class AssembledCluster {
             condition -> simulation.runUntil(condition, Duration.ofSeconds(90)));
     job.deployPipeline();
     return job;
+  }
+
+  /** Gives each node the setting {@code rule_upgrade: manual} from its next start. */
+  public void disableRuleUpgrade() {
+    upgradesRules = false;
   }
 }

@@ -265,7 +265,7 @@ class CursorHistoryTest {
   }
 
   @Test
-  void releasedCursorBeyondTheOutputOfEarlierReleasesIsRefused() {
+  void releasedCursorContinuesOnlyInAHistoryInWhichItIsAccepted() {
     long sinkId =
         UUID.nameUUIDFromBytes("/totals".getBytes(StandardCharsets.UTF_8))
             .getLeastSignificantBits();
@@ -282,8 +282,20 @@ class CursorHistoryTest {
     SinkConsumer subscriber =
         waitFor(connect().openConsumer(ConsumerOptions.of("totals").withSubscription("billing")));
 
+    assertThatThrownBy(() -> openConsumer("totals", released))
+        .hasMessageContainingAll("INVALID_CURSOR", "cluster accept-cursors");
+    assertThatThrownBy(() -> waitFor(subscriber.commit(released)))
+        .hasMessageContaining("cluster accept-cursors");
+
+    simulation.getNodes().forEach(SimulatedNode::crash);
+    Runnable restore = cluster.takeBackup();
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    waitFor(connect().getAdminClient().acceptReleasedCursors());
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    readToEnd("totals", released, 2);
+
+    restore.run();
     assertRefused("totals", released);
-    assertThatThrownBy(() -> waitFor(subscriber.commit(released))).hasMessageContaining("restore");
   }
 
   /**

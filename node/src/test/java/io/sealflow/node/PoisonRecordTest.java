@@ -287,11 +287,15 @@ class PoisonRecordTest extends PoisonFixture {
     simulation.runFor(Duration.ofSeconds(30));
     sendHour(2);
 
-    assertThat(readColumn("subject.out", "release")).hasSize(30).endsWith((long) CORRECTED_RELEASE);
     assertThat(await(admin.getProblems(Duration.ofSeconds(10))))
         .singleElement()
         .asString()
-        .contains("OUTDATED_RULES", "corrected jar");
+        .contains("OUTDATED_RULES", "corrected jar", "[subject.out]");
+
+    cluster.disableRuleUpgrade();
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(readColumn("subject.out", "release")).hasSize(30).endsWith((long) CORRECTED_RELEASE);
   }
 
   @Test

@@ -1,11 +1,13 @@
 package io.sealflow.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
+import io.sealflow.client.MissedRecords;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.ReplacementClient;
@@ -21,11 +23,13 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -122,6 +126,66 @@ class QuietCursorTest {
 
     readAmounts(cursor, 3L);
     assertThatThrownBy(() -> readAmounts(earlierCursor)).hasMessageContaining("no longer holds");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newReaderLearnsOfDeletedRecordsButNotOfDeletedMarkers(Output output) {
+    deployPipeline(output);
+    sealSecond(0);
+    simulation.runFor(EXPIRY_DELAY);
+    ConsumerOptions options = ConsumerOptions.of("results");
+    assertThat(findMissedRecords(options)).isNull();
+
+    sealSecond(1, 1L);
+    Instant deletedRecordTime = getTime();
+    Cursor cursor = readAmounts(null, 1L);
+    assertThat(findMissedRecords(options)).isNull();
+    simulation.runFor(Duration.ofSeconds(25));
+    Instant retainedRecordTime = getTime();
+    sealSecond(2, 2L);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    readAmounts(null, 2L);
+    assertThat(findMissedRecords(options.withCursor(cursor))).isNull();
+    for (ConsumerOptions each : List.of(options, options.withSubscription("late"))) {
+      assertThat(requireNonNull(findMissedRecords(each)).emittedBefore())
+          .isBetween(deletedRecordTime, retainedRecordTime);
+    }
+  }
+
+  @Test
+  void laterSubscriptionLearnsOfDeletedRecordsUntilItCommits() {
+    deployPipeline(Output.COMPUTED);
+    sealSecond(0, 1L);
+    ConsumerOptions options = ConsumerOptions.of("sizes");
+    readAndCommit(options.withSubscription("first"));
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    assertThat(findMissedRecords(options.withSubscription("first"))).isNull();
+    assertThat(findMissedRecords(options.withSubscription("second"))).isNotNull();
+    assertThat(findMissedRecords(options.withSubscription("second"))).isNotNull();
+    readAndCommit(options.withSubscription("second"));
+    assertThat(findMissedRecords(options.withSubscription("second"))).isNull();
+  }
+
+  private Instant getTime() {
+    return Instant.ofEpochMilli(simulation.addClient().getLoop().getWallClockMillis());
+  }
+
+  private @Nullable MissedRecords findMissedRecords(ConsumerOptions options) {
+    try (SinkConsumer consumer = waitFor(connect().openConsumer(options))) {
+      return consumer.getMissedRecords();
+    }
+  }
+
+  private void readAndCommit(ConsumerOptions options) {
+    try (SinkConsumer consumer = waitFor(connect().openConsumer(options))) {
+      simulation.runUntil(
+          () -> HourlyTotalsJob.pollBatch(consumer) == null && consumer.hasCaughtUp(), TIMEOUT);
+      waitFor(consumer.commit(consumer.getCursor()));
+    }
   }
 
   /** Returns the first second that is still open. */

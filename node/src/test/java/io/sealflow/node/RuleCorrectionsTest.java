@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.RuleCorrections;
 import io.sealflow.protocol.topology.Bundle;
@@ -52,7 +53,11 @@ class RuleCorrectionsTest {
             Map.of());
 
     assertThat(
-            RuleCorrections.affectsResults(before, Bundles.planBundle(before, RuleVersion.CURRENT)))
+            !RuleCorrections.findCorrectedNames(
+                    before,
+                    StoredPlans.read(Bundles.planBundle(before, RuleVersion.CURRENT)),
+                    false)
+                .isEmpty())
         .isEqualTo(expected);
   }
 }

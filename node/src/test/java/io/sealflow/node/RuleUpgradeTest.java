@@ -1,17 +1,20 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.seal.KeyRange;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,10 +57,23 @@ class RuleUpgradeTest {
   private static final String TOTALS =
       "{type: aggregate, input: entries, by: [day], compute: {total: sum(amount * 0.5)}}";
 
+  private static final String LATEST_JOIN =
+      """
+      pipeline: upgraded
+      sources:
+        payments: {fields: {time: timestamp, key: int64}, seal: [time], session_timeout: never}
+        live: {fields: &rate {time: timestamp, key: int64, total: int64}, seal: [time], session_timeout: never}
+        history: {fields: *rate, seal: [], session_timeout: never}
+      components:
+        rates: {type: union, inputs: [live, history]}
+        result: {type: join, kind: latest, inputs: {left: payments, right: rates}, on: [key]}
+      sinks: [{stream: result, retention: 30s}, payments]
+      """;
+
   private final Simulation simulation = new Simulation(1);
-  private final SealflowClient client =
-      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes())
-          .connect(simulation.addClient());
+  private final AssembledCluster cluster =
+      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes());
+  private final SealflowClient client = cluster.connect(simulation.addClient());
   private final AdminClient admin = client.getAdminClient();
 
   @Test
@@ -199,7 +216,92 @@ class RuleUpgradeTest {
     assertThat(getProblems())
         .singleElement()
         .asString()
-        .contains("OUTDATED_RULES", "AMBIGUOUS_TIME");
+        .contains("OUTDATED_RULES", "AMBIGUOUS_TIME", "[result]");
+    assertThatThrownBy(this::readTotals).hasMessageContaining("is withheld");
+  }
+
+  @Test
+  void affectedSinkIsWithheldUntilTheRulesAreAccepted() {
+    Producer payments = deployLatestJoinWithState();
+    SinkConsumer earlier = waitFor(client.openConsumer(ConsumerOptions.of("result")));
+    restartNodes();
+    waitFor(payments.send(List.of(20L, 1L)));
+    restartNodes();
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThatThrownBy(this::readTotals).hasMessageContainingAll("UNAVAILABLE", "outdated_rules");
+    assertThat(HourlyTotalsJob.pollBatch(earlier)).isNull();
+    assertThat(readColumn("payments", "key")).containsExactly(1L);
+
+    cluster.disableRuleUpgrade();
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(readTotals()).containsExactly(300L);
+    assertThat(HourlyTotalsJob.pollBatch(earlier)).isNotNull();
+    assertThat(getProblems()).isEmpty();
+  }
+
+  @Test
+  void affectedSinkIsWithheldUntilThePipelineIsReplaced() {
+    Producer payments = deployLatestJoinWithState();
+    restartNodes();
+    assertThat(getProblems()).singleElement().asString().contains("--accept result");
+
+    ReplacementClient replacements = new ReplacementClient(client);
+    var status = waitFor(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            waitFor(admin.downloadBundle(status.deployment())),
+            Bundles.create(LATEST_JOIN, Map.of()),
+            new CheckedChange.Overrides(Set.of("result"), Set.of()));
+    assertThat(checked.refusals()).isEmpty();
+    waitFor(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+    sendPaymentBeforeItsRate(payments);
+
+    assertThat(readTotals()).containsExactly(400L);
+    assertThat(getProblems()).isEmpty();
+  }
+
+  @Test
+  void latestJoinWithoutEventsLeavesArrivalOrderByItself() {
+    deployBundle(LATEST_JOIN, RuleVersion.V3);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    sendPaymentBeforeItsRate(openProducer("payments"));
+
+    assertThat(readTotals()).containsExactly(400L);
+  }
+
+  @Test
+  void sourceOfFloatKeysAdmitsNoProducerWhileBothZerosCannotBeMerged() {
+    deployPipeline(
+        "{type: join, kind: latest, inputs: {left: readings, right: readings}, on: [temperature]}");
+    waitFor(openProducer("readings").send(List.of(0.0)));
+    restartNodes();
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(getProblems())
+        .singleElement()
+        .asString()
+        .contains("-0.0", "--accept result", "admit no producer");
+    assertThatThrownBy(() -> openProducer("readings")).hasMessageContaining("OPEN_FAILED");
+  }
+
+  private Producer deployLatestJoinWithState() {
+    Producer payments = deployPipeline(LATEST_JOIN, RuleVersion.V3);
+    waitFor(openProducer("live").send(List.of(30L, 1L, 300L)));
+    simulation.runFor(Duration.ofSeconds(2));
+    return payments;
+  }
+
+  private void sendPaymentBeforeItsRate(Producer payments) {
+    waitFor(payments.send(List.of(50L, 1L)));
+    simulation.runFor(Duration.ofSeconds(2));
+    Producer live = openProducer("live");
+    waitFor(live.send(List.of(40L, 1L, 400L)));
+    List.of(payments, live, openProducer("history")).forEach(each -> waitFor(each.sealAll()));
   }
 
   private Producer deployPipeline(String component) {
@@ -207,11 +309,19 @@ class RuleUpgradeTest {
   }
 
   private Producer deployPipeline(String text, RuleVersion rules) {
+    deployBundle(text, rules);
+    return openProducer("payments");
+  }
+
+  private Producer openProducer(String source) {
+    return waitFor(client.openProducer(ProducerOptions.of(source, "0")));
+  }
+
+  private void deployBundle(String text, RuleVersion rules) {
     Bundle bundle =
         Bundles.create(
             new PipelineFiles("pipeline.yaml", text, Map.of(), rules), List.of(), Map.of());
     waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    return waitFor(client.openProducer(ProducerOptions.of("payments", "0")));
   }
 
   /** The seal of {@code fees} closes the day, but not its last five seconds. */

@@ -83,7 +83,7 @@ class UnreadSinkTest {
   }
 
   @Test
-  void addedRetentionFreesTheJournalsForItsOwnSwitch() {
+  void addedRetentionFreesFullJournals() {
     fillJournals();
 
     replacePipeline(addRetention("1s"));
@@ -93,18 +93,35 @@ class UnreadSinkTest {
   }
 
   @Test
-  void retentionThatExceedsTheTimeoutOutlivesTheCancellation() {
+  void retentionAloneChangesWithoutABarrier() {
     fillJournals();
 
-    assertThatThrownBy(() -> replacePipeline(addRetention("40s")))
-        .hasMessageContaining("The new retention is in effect");
+    replacePipeline("# Frees the journals.\n" + addRetention("40s"));
+
+    assertThat(await(client.getAdminClient().getStatus()).pipelineVersion()).isEqualTo(1);
     assertThat(await(client.getAdminClient().getStorageAlarms())).isNotEmpty();
     assertThat(checkChange(PIPELINE).isIdentical()).isFalse();
     simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(await(client.getAdminClient().getStorageAlarms())).isEmpty();
-    replacePipeline(addRetention("40s"));
     assertThat(checkChange(addRetention("40s")).isIdentical()).isTrue();
+  }
+
+  @Test
+  void cancelledChangeOfTheShardCountAppliesNoRetention() {
+    fillJournals();
+    CheckedChange checked = checkChange(Bundles.create(addRetention("1s"), Map.of("shards", "2")));
+
+    assertThatThrownBy(
+            () ->
+                await(
+                    new ReplacementClient(client)
+                        .replace(checked.change(), Duration.ofSeconds(15))))
+        .hasMessageContaining("cancelled");
+
+    simulation.runFor(Duration.ofMinutes(1));
+    assertThat(await(client.getAdminClient().getStorageAlarms())).isNotEmpty();
+    assertThat(checkChange(PIPELINE).isIdentical()).isTrue();
   }
 
   @Test
@@ -132,10 +149,13 @@ class UnreadSinkTest {
   }
 
   private CheckedChange checkChange(String text) {
+    return checkChange(Bundles.create(text, Map.of()));
+  }
+
+  private CheckedChange checkChange(Bundle bundle) {
     var status = await(new ReplacementClient(client).getStatus());
     Bundle active = await(client.getAdminClient().downloadBundle(status.deployment()));
-    return CheckedChange.check(
-        status, active, Bundles.create(text, Map.of()), CheckedChange.Overrides.NONE);
+    return CheckedChange.check(status, active, bundle, CheckedChange.Overrides.NONE);
   }
 
   private void startCluster(ClusterLayout layout) {

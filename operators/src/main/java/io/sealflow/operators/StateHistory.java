@@ -3,6 +3,7 @@ package io.sealflow.operators;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The changes that replacements have made to components whose state they kept.
@@ -16,6 +17,8 @@ import java.util.Objects;
  *     definition
  * @param hasNegativeZeroKeys whether the state that this version inherits may have the key -0.0
  * @param storedRanges the ranges of stored rows that exceed those of the present definitions
+ * @param orderedThresholds those that are placed ORDER although the pipeline file makes them
+ *     monotone, because an earlier release may have stored other values upstream
  */
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
@@ -24,10 +27,18 @@ public record StateHistory(
     List<String> mixedInputs,
     List<String> foldsWithHeldErrors,
     boolean hasNegativeZeroKeys,
-    List<StoredRange> storedRanges) {
+    List<StoredRange> storedRanges,
+    List<String> orderedThresholds) {
   public static final StateHistory NONE =
       new StateHistory(
-          Map.of(), List.of(), RecordVersions.NONE, List.of(), List.of(), false, List.of());
+          Map.of(),
+          List.of(),
+          RecordVersions.NONE,
+          List.of(),
+          List.of(),
+          false,
+          List.of(),
+          List.of());
 
   /**
    * The inclusive bounds of an integer field in the rows that a component has read or computed.
@@ -38,9 +49,23 @@ public record StateHistory(
 
   public StateHistory {
     storedRanges = Objects.requireNonNullElse(storedRanges, List.of());
+    orderedThresholds = Objects.requireNonNullElse(orderedThresholds, List.of());
   }
 
   public List<String> getAddedAggregates(String component) {
     return addedAggregates.getOrDefault(component, List.of());
+  }
+
+  /** Returns this history with {@code names} among its {@code orderedThresholds}. */
+  public StateHistory addOrderedThresholds(List<String> names) {
+    return new StateHistory(
+        addedAggregates,
+        changedThresholds,
+        recordVersions,
+        mixedInputs,
+        foldsWithHeldErrors,
+        hasNegativeZeroKeys,
+        storedRanges,
+        Stream.concat(orderedThresholds.stream(), names.stream()).distinct().sorted().toList());
   }
 }

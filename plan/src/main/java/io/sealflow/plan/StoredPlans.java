@@ -91,6 +91,15 @@ public final class StoredPlans {
     return MAPPER.convertValue(parsePlan(bundle).get("rules"), RuleVersion.class);
   }
 
+  /** Returns {@link StateHistory#orderedThresholds} without loading the pipeline. */
+  public static List<String> readOrderedThresholds(Bundle bundle) {
+    return parsePlan(bundle)
+        .at("/history/orderedThresholds")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+
   /** Returns the files of {@code bundle}, to be loaded by {@code rules}. */
   public static PipelineFiles getFiles(Bundle bundle, RuleVersion rules) {
     return new PipelineFiles(FILE_NAME, bundle.pipelineText(), bundle.tables(), rules);

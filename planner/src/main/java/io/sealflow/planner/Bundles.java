@@ -10,10 +10,13 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.InvalidPipelineException;
+import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
@@ -53,7 +56,26 @@ public final class Bundles {
   public static Analysis analyze(Bundle bundle) {
     return analyzeForDeployment(
         StoredPlans.getFiles(bundle, StoredPlans.readRules(bundle)),
-        ComponentJars.createClassLoader(bundle.jars()));
+        ComponentJars.createClassLoader(bundle.jars()),
+        StoredPlans.readOrderedThresholds(bundle));
+  }
+
+  /**
+   * Plans the planned {@code bundle} anew, as if the thresholds {@code names} had {@code
+   * force_order}.
+   */
+  public static Bundle orderThresholds(Bundle bundle, List<String> names) {
+    Plan plan = StoredPlans.read(bundle);
+    StateHistory history = plan.catalog().getHistory().addOrderedThresholds(names);
+    Analysis analysis =
+        analyzeForDeployment(
+            StoredPlans.getFiles(bundle, plan.graph().getPipeline().rules()),
+            ComponentJars.createClassLoader(bundle.jars()),
+            history.orderedThresholds());
+    return StoredPlans.attach(
+        bundle,
+        Planner.createPlan(
+            analysis, plan.catalog().withHistory(history), PlannerOptions.parse(bundle.options())));
   }
 
   /** Returns a planned bundle, or throws as {@link #analyzeForDeployment} does. */
@@ -81,6 +103,18 @@ public final class Bundles {
         classLoader);
   }
 
+  /**
+   * Returns the plan that the current rules give the files of {@code bundle}, although their
+   * analysis has errors. It serves only a comparison.
+   */
+  public static Plan planDespiteDiagnostics(Bundle bundle) {
+    ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
+    Pipeline pipeline =
+        PipelineLoader.load(
+            StoredPlans.getFiles(bundle, RuleVersion.CURRENT), new AnnotationResolver(classLoader));
+    return StoredPlans.read(addPlan(bundle, Analyzer.analyze(pipeline), classLoader));
+  }
+
   private static Bundle addPlan(Bundle bundle, Analysis analysis, ClassLoader classLoader) {
     OperatorCatalog catalog = new OperatorCatalog(classLoader, bundle.options());
     return StoredPlans.attach(
@@ -94,7 +128,19 @@ public final class Bundles {
    * @throws IllegalArgumentException if the pipeline is for analysis only
    */
   public static Analysis analyzeForDeployment(PipelineFiles files, ClassLoader classLoader) {
-    Pipeline pipeline = PipelineLoader.load(files, new AnnotationResolver(classLoader));
+    return analyzeForDeployment(files, classLoader, List.of());
+  }
+
+  private static Analysis analyzeForDeployment(
+      PipelineFiles files, ClassLoader classLoader, List<String> orderedThresholds) {
+    PipelineDocument document = PipelineDocument.parse(files, new AnnotationResolver(classLoader));
+    for (String name : orderedThresholds) {
+      document = document.withValue(List.of("components", name, "force_order"), true);
+      // They have no effect on a monotone threshold, and conflict with an order.
+      document = document.withValue(List.of("components", name, "order_by"), null);
+      document = document.withValue(List.of("components", name, "release"), null);
+    }
+    Pipeline pipeline = document.resolve();
     Analysis analysis = Analyzer.analyze(pipeline);
     List<Diagnostic> errors = analysis.diagnostics().stream().filter(Diagnostic::isError).toList();
     if (!errors.isEmpty()) {

@@ -1,15 +1,17 @@
 package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.LocalCluster;
-import io.sealflow.protocol.control.SubscriptionRequests.CheckHistory;
-import io.sealflow.protocol.control.SubscriptionRequests.HistoryCheck;
-import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.system.ReleasedCluster.Fixture;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,25 +44,40 @@ final class ReleasedDataTest {
         ReleasedCluster.extract(Path.of("released-data", archive), directory);
     try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
         SealflowClient client = cluster.connect()) {
+      if (archive.startsWith("c5113af")) {
+        assertCursorsNeedAcceptance(client, released.fixture());
+        client.getAdminClient().acceptReleasedCursors().join();
+      }
       ReleasedClients.finishAndCheck(client, released.fixture());
-      assertRefusesReleasedCursorAtEnds(client);
+
       cluster.checkRunning();
     }
   }
 
-  private static void assertRefusesReleasedCursorAtEnds(SealflowClient client) {
-    Duration timeout = Duration.ofMinutes(1);
-    var request =
-        new CheckHistory(
-            HistoryPosition.UNKNOWN, client.getAdminClient().waitUntilDrained(timeout).join());
-    CompletableFuture<HistoryCheck> reply = new CompletableFuture<>();
-    client
-        .getLoop()
-        .execute(
-            () ->
-                client
-                    .getControllerClient()
-                    .call(request, timeout, reply::complete, reply::completeExceptionally));
-    assertThat(reply.join().isContained()).isFalse();
+  /** The cursors of c5113af name no history. Those that its subscriptions store need none. */
+  private static void assertCursorsNeedAcceptance(SealflowClient client, Fixture fixture) {
+    List<Throwable> refusals = new ArrayList<>();
+    fixture
+        .sinks()
+        .forEach(
+            (sink, expected) -> {
+              ConsumerOptions options = ConsumerOptions.of(sink);
+              client.openConsumer(options.withSubscription(fixture.subscription())).join().close();
+              String cursor = expected.cursor();
+              if (cursor != null) {
+                refusals.add(
+                    catchThrowable(
+                        () ->
+                            client
+                                .openConsumer(options.withCursor(Cursor.parse(cursor)))
+                                .join()
+                                .close()));
+              }
+            });
+    // A cursor that precedes all records is valid in every history.
+    assertThat(refusals)
+        .filteredOn(Objects::nonNull)
+        .isNotEmpty()
+        .allSatisfy(refusal -> assertThat(refusal).hasMessageContaining("cluster accept-cursors"));
   }
 }

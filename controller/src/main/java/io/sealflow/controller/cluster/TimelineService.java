@@ -1,11 +1,14 @@
 package io.sealflow.controller.cluster;
 
+import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.Timeline;
 
 /** Starts the {@link Timeline} of a term, and tells consumers whether their history is lost. */
@@ -20,6 +23,16 @@ public final class TimelineService {
     this.context = context;
     metadata = context.getMetadata();
     context.setCallHandler(SubscriptionRequests.CheckHistory.class, this::checkHistory);
+    context.setCallHandler(
+        SubscriptionRequests.AcceptReleasedCursors.class,
+        (_, call) ->
+            CallTransactions.commitAndReply(
+                context.getStore(),
+                call,
+                transaction -> {
+                  transaction.put(new ReleasedCursorAcceptance());
+                  return new Done();
+                }));
     startTimeline();
   }
 
@@ -47,8 +60,6 @@ public final class TimelineService {
     HistoryChecks.checkCursor(
         context,
         request.position(),
-        request.readEnds(),
-        call,
         isContained -> call.reply(new SubscriptionRequests.HistoryCheck(isContained)));
   }
 }

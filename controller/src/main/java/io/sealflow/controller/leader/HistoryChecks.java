@@ -1,11 +1,9 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.controller.store.MetadataStore;
-import io.sealflow.protocol.control.ControlException;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.HistorySummary;
-import java.util.List;
+import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,29 +29,16 @@ public final class HistoryChecks {
   }
 
   /**
-   * Checks a cursor by its {@code position}, or by its {@code readEnds} if that is unknown. Fails
-   * {@code call} with UNAVAILABLE while the result depends on nodes that have not registered.
+   * Checks a cursor's {@code position}. An unknown one needs the {@link ReleasedCursorAcceptance}.
    */
   public static void checkCursor(
-      LeaderContext context,
-      HistoryPosition position,
-      List<LogPosition> readEnds,
-      LeaderContext.IncomingCall<?> call,
-      Consumer<Boolean> onResult) {
-    if (!position.equals(HistoryPosition.UNKNOWN)) {
-      checkHistory(context, history -> history.containsPosition(position), onResult);
-      return;
-    }
-    boolean isContained = ReleasedOutput.containsEntries(context.getMetadata(), readEnds);
-    List<String> pendingNodes = ReleasedOutput.findPendingNodes(context.getMetadata());
-    if (isContained || pendingNodes.isEmpty()) {
-      onResult.accept(isContained);
-    } else {
-      call.fail(
-          ControlException.Code.UNAVAILABLE,
-          ("the cursor of release 0.1.0 is from after a restored backup, unless the nodes %s hold its"
-                  + " records; they have not started since the upgrade")
-              .formatted(pendingNodes));
-    }
+      LeaderContext context, HistoryPosition position, Consumer<Boolean> onResult) {
+    checkHistory(
+        context,
+        history ->
+            position.equals(HistoryPosition.UNKNOWN)
+                ? context.getMetadata().getRecordVersion(ReleasedCursorAcceptance.KEY) > 0
+                : history.containsPosition(position),
+        onResult);
   }
 }

@@ -16,9 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Bounds the cursors of release c5113af, which name no history. A delivered entry was durable on
- * two nodes, so a cursor beyond all entries that were stored at the upgrade is of an abandoned
- * history.
+ * Bounds the entries of sinks that earlier releases wrote, for which they stored no record ends.
  */
 public final class ReleasedOutput {
   private ReleasedOutput() {}
@@ -40,17 +38,10 @@ public final class ReleasedOutput {
     transaction.put(new ReleasedLogEnds(nodeId, ends));
   }
 
-  /** Returns whether earlier releases have stored the entries below each of {@code readEnds}. */
-  static boolean containsEntries(ClusterMetadata metadata, List<LogPosition> readEnds) {
-    Map<LogId, Long> storedEnds = getStoredEnds(metadata);
-    return readEnds.stream()
-        .allMatch(end -> end.offset() <= storedEnds.getOrDefault(end.log(), 0L));
-  }
-
   /** Returns the logs of sinks that may retain an entry of an earlier release. */
   public static Set<LogId> findRetainedLogs(ClusterMetadata metadata) {
     Map<LogId, Long> storedEnds = getStoredEnds(metadata);
-    boolean areEndsKnown = findPendingNodes(metadata).isEmpty();
+    boolean areEndsKnown = areEndsKnown(metadata);
     return metadata.getVersions().topology().sinks().stream()
         .flatMap(sink -> metadata.getVersions().getSinkLogs(sink.name()).stream())
         .filter(
@@ -69,15 +60,13 @@ public final class ReleasedOutput {
   }
 
   /**
-   * Returns the nodes whose ends are awaited. Even a single dead node may hold the only copy of a
+   * Returns whether all nodes have reported. Even a single dead node may hold the only copy of a
    * delivered entry, because another may have registered with an empty or older disk.
    */
-  static List<String> findPendingNodes(ClusterMetadata metadata) {
+  private static boolean areEndsKnown(ClusterMetadata metadata) {
     return metadata.getNodes().stream()
         .filter(node -> node.hasRole(NodeRole.WORKER) || node.hasRole(NodeRole.INGEST))
-        .filter(node -> !hasRecord(metadata, node.spec().id()))
-        .map(node -> node.spec().name())
-        .toList();
+        .allMatch(node -> hasRecord(metadata, node.spec().id()));
   }
 
   private static boolean hasRecord(ClusterMetadata metadata, int nodeId) {

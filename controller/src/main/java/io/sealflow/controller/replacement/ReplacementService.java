@@ -14,6 +14,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
+import io.sealflow.protocol.control.ReplacementMessages.SetRetentions;
 import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
 import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -63,6 +64,11 @@ public final class ReplacementService {
         (request, call) ->
             CallTransactions.commitAndReply(
                 store, call, transaction -> startReplacement(request, transaction)));
+    context.setCallHandler(
+        SetRetentions.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                store, call, transaction -> setRetentions(request, call, transaction)));
     context.setCallHandler(
         GetVersionStatus.class,
         (_, call) -> {
@@ -119,6 +125,30 @@ public final class ReplacementService {
     transaction.require(Replacement.KEY);
   }
 
+  private void requireActiveVersion(int expectedNumber) {
+    int number = metadata.getVersions().getActive().number();
+    if (number != expectedNumber) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the change was checked against version %d, but version %d is active now"
+              .formatted(expectedNumber, number));
+    }
+  }
+
+  private Done setRetentions(
+      SetRetentions request, LeaderContext.IncomingCall<Done> call, Transaction transaction) {
+    Deployment deployment = TopologyLookup.requireDeployment(metadata);
+    requireNoReplacement(transaction);
+    requireActiveVersion(request.activeVersion());
+    Deployment changed = deployment.withRetentionsOf(request.planned());
+    transaction.require(Deployment.KEY);
+    if (!changed.equals(deployment)) {
+      call.requireUnchangedSinceEarlierAttempt(Deployment.KEY);
+      transaction.put(changed);
+    }
+    return new Done();
+  }
+
   Done startReplacement(StartReplacement request, Transaction transaction) {
     TopologyLookup.requireDeployment(metadata);
     Replacement latest = metadata.getReplacement();
@@ -127,12 +157,7 @@ public final class ReplacementService {
     }
     requireNoReplacement(transaction);
     PipelineVersions versions = metadata.getVersions();
-    if (versions.getActive().number() != request.activeVersion()) {
-      throw new ControlException(
-          Code.CONFLICT,
-          "the change was checked against version %d, but version %d is active now"
-              .formatted(request.activeVersion(), versions.getActive().number()));
-    }
+    requireActiveVersion(request.activeVersion());
     Deployment planned = request.planned();
     deployer.validateDeployment(planned, transaction);
     NextVersion next;
@@ -143,10 +168,6 @@ public final class ReplacementService {
     }
     requireRunningShards();
     requireNoWriterOfRemovedSources(next.version(), transaction);
-    if (request.appliesRetentionAtOnce()) {
-      transaction.put(
-          TopologyLookup.requireDeployment(metadata).withRetentionsOf(planned.topology()));
-    }
     transaction.put(
         new Replacement(
             request.id(),

@@ -8,19 +8,25 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.WithheldSinks;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces a deployment of an earlier release by the same files if the present rules correct its
  * results and no state is lost. Committed output must replay by its own rules, so only a barrier
- * can change them.
+ * can change them. If that is refused or fails, the affected sinks become {@link WithheldSinks}.
  */
 public final class RuleUpgrader {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
@@ -41,12 +47,17 @@ public final class RuleUpgrader {
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final ReplacementService service;
+  private final UpgradePlanner planner;
 
   /** The version to replace. */
   private final int version;
 
   private final long startNanos;
 
+  /** The sources without events, on which {@link #planning} relies. */
+  private Set<String> emptySources;
+
+  private CompletableFuture<Outcome> planning;
   private @Nullable Outcome outcome;
   private @Nullable String failure;
   private boolean isStarting;
@@ -54,13 +65,16 @@ public final class RuleUpgrader {
   private long retryNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-  private RuleUpgrader(LeaderContext context, ReplacementService service) {
+  private RuleUpgrader(LeaderContext context, ReplacementService service, UpgradePlanner planner) {
     this.context = context;
     this.service = service;
+    this.planner = planner;
     metadata = context.getMetadata();
     version = metadata.getVersions().getActive().number();
     startNanos = context.getLoop().getMonotonicNanos();
     retryNanos = startNanos;
+    emptySources = findEmptySources();
+    planning = startPlanning();
   }
 
   /** Starts the upgrade of the active version, if there is one that needs it. */
@@ -69,61 +83,126 @@ public final class RuleUpgrader {
       ReplacementService service,
       UpgradePlanner planner,
       ProducerMembership membership) {
-    Deployment deployment = context.getMetadata().getDeployment();
-    if (deployment == null) {
+    if (context.getMetadata().getDeployment() == null) {
       return;
     }
-    CompletableFuture<Outcome> planning =
-        planner
-            .planUpgrade(
-                service.createStatus(), () -> context.getMetadata().decodeBundle(deployment))
-            .exceptionally(
-                thrown ->
-                    new Outcome.Refused(
-                        String.valueOf(
-                            Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage())));
-    if (planning.isDone() && planning.join() instanceof Outcome.Unneeded) {
+    RuleUpgrader upgrader = new RuleUpgrader(context, service, planner);
+    if (upgrader.planning.isDone()
+        && upgrader.planning.join() instanceof Outcome.Unneeded
+        && upgrader.getWithheldSinks().isEmpty()) {
       return;
     }
-    RuleUpgrader upgrader = new RuleUpgrader(context, service);
     context.getProblems().addFinder(Problem.Kind.RULE_UPGRADE, upgrader::describeProgress);
     context.getProblems().addFinder(Problem.Kind.OUTDATED_RULES, upgrader::describeFailure);
     membership.setAdmissionDelay(upgrader::mustPrecedeEvents);
-    upgrader.scheduleCheck(planning, () -> startUpgrade(context, service, planner, membership));
+    upgrader.scheduleCheck(() -> startUpgrade(context, service, planner, membership));
+  }
+
+  /** If the plans cannot even be compared, any sink may be affected. */
+  private CompletableFuture<Outcome> startPlanning() {
+    Deployment deployment = Objects.requireNonNull(metadata.getDeployment());
+    List<String> sinks =
+        metadata.getVersions().getActive().sinks().stream().map(Sink::name).toList();
+    return planner
+        .planUpgrade(service.createStatus(), emptySources, () -> metadata.decodeBundle(deployment))
+        .exceptionally(
+            thrown ->
+                new Outcome.Refused(
+                    String.valueOf(
+                        Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage()),
+                    sinks,
+                    false));
+  }
+
+  /** Returns the sources of which no log has an entry or a writer. */
+  private Set<String> findEmptySources() {
+    List<Source> sources = metadata.getVersions().topology().sources();
+    Set<String> names = new HashSet<>(sources.stream().map(Source::name).toList());
+    for (WrittenLog log : metadata.getWrittenLogs()) {
+      LogGroup group = log.id().group();
+      if (group.kind() == LogGroup.Kind.SOURCE
+          && (log.status() != WrittenLog.Status.CLOSED || log.baseOffset() > 0)) {
+        names.remove(sources.get(group.index()).name());
+      }
+    }
+    return names;
   }
 
   /** A replacement that an earlier release has started may still activate a version of its own. */
-  private void scheduleCheck(CompletableFuture<Outcome> planning, Runnable restartUpgrade) {
+  private void scheduleCheck(Runnable restartUpgrade) {
     context
         .getLoop()
         .schedule(
             CHECK_PERIOD,
             () -> {
-              if (!isVersionActive()) {
+              if (isVersionActive()) {
+                checkUpgrade();
+                scheduleCheck(restartUpgrade);
+              } else {
                 restartUpgrade.run();
-                return;
               }
-              outcome = planning.isDone() ? planning.join() : null;
-              if (outcome instanceof Outcome.Refused refused) {
-                failure = refused.reason();
-              } else if (outcome instanceof Outcome.Planned planned) {
-                advanceUpgrade(planned);
-              }
-              scheduleCheck(planning, restartUpgrade);
             });
   }
 
+  private void checkUpgrade() {
+    if (outcome instanceof Outcome.Unneeded && areSinksStored()) {
+      return;
+    }
+    if (!isStarting && !isRunning && !emptySources.equals(findEmptySources())) {
+      emptySources = findEmptySources();
+      planning = startPlanning();
+    }
+    if (!planning.isDone()) {
+      return;
+    }
+    outcome = planning.join();
+    if (outcome instanceof Outcome.Refused refused) {
+      failure = refused.reason();
+    } else if (outcome instanceof Outcome.Planned planned) {
+      advanceUpgrade(planned);
+    }
+    if (!areSinksStored()) {
+      Transaction transaction = context.getStore().beginTransaction();
+      transaction.put(new WithheldSinks(version, findSinksToWithhold()));
+      context.getStore().commit(transaction, _ -> {});
+    }
+  }
+
+  private List<String> getWithheldSinks() {
+    WithheldSinks stored = metadata.getRecord(WithheldSinks.KEY, WithheldSinks.class);
+    return stored == null || stored.pipelineVersion() != version ? List.of() : stored.sinks();
+  }
+
+  /** Until the first attempt of this leader has ended, the decision of its predecessor stays. */
+  private List<String> findSinksToWithhold() {
+    return outcome == null || (outcome instanceof Outcome.Planned && failure == null)
+        ? getWithheldSinks()
+        : outcome.affectedSinks();
+  }
+
+  private boolean areSinksStored() {
+    return findSinksToWithhold().equals(getWithheldSinks());
+  }
+
   private boolean mustPrecedeEvents(Source source) {
-    return isVersionActive()
-        && failure == null
-        && context.getLoop().getMonotonicNanos() - startNanos < ADMISSION_TIMEOUT.toNanos()
-        && mayHaveNegativeZeroKeys(source);
+    if (!isVersionActive()) {
+      return false;
+    }
+    boolean isEmpty = outcome instanceof Outcome.Planned && emptySources.contains(source.name());
+    boolean isFirstAttempt =
+        failure == null
+            && context.getLoop().getMonotonicNanos() - startNanos < ADMISSION_TIMEOUT.toNanos();
+    return !areSinksStored()
+        || (isEmpty && (isFirstAttempt || isStarting || isRunning))
+        || (mayHaveNegativeZeroKeys(source)
+            && (isFirstAttempt || outcome instanceof Outcome.Refused))
+        || (isFirstAttempt && outcome == null);
   }
 
   /** Clients send -0.0 as 0.0, which continues the state of that key only after the switch. */
   private boolean mayHaveNegativeZeroKeys(Source source) {
-    return (outcome == null
-            || (outcome instanceof Outcome.Planned planned && planned.hasNegativeZeroKeys()))
+    return outcome != null
+        && outcome.hasNegativeZeroKeys()
         && source.schema().fields().stream().anyMatch(field -> field.type() == FieldType.FLOAT64);
   }
 
@@ -149,7 +228,9 @@ public final class RuleUpgrader {
     return changes;
   }
 
-  /** The retentions in effect may be those of a cancelled replacement, which the bundle lacks. */
+  /**
+   * The retentions in effect may have been set without a barrier, so that the bundle lacks them.
+   */
   private StartReplacement createRequest(Outcome.Planned planned, List<BundleChunk> chunks) {
     return new StartReplacement(
         context.getLoop().getRandom().nextLong(),
@@ -159,7 +240,6 @@ public final class RuleUpgrader {
         planned.components(),
         List.of(),
         List.of(),
-        false,
         PAUSE_TIMEOUT.toMillis());
   }
 
@@ -230,7 +310,13 @@ public final class RuleUpgrader {
   private Stream<String> describeFailure() {
     return isVersionActive() && failure != null
         ? Stream.of(
-            "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. Deploy it again with --replace. It has not switched by itself: "
+            "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. The sinks "
+                + findSinksToWithhold()
+                + " deliver nothing until you deploy it again with --replace, or accept those rules with the setting 'rule_upgrade: manual'. Either delivers the records that those rules have computed until then."
+                + (outcome instanceof Outcome.Refused && outcome.hasNegativeZeroKeys()
+                    ? " Its sources with a float64 field admit no producer meanwhile."
+                    : "")
+                + " It has not switched by itself: "
                 + failure)
         : Stream.empty();
   }

@@ -2,6 +2,7 @@ package io.sealflow.controller.shard;
 
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.RecordEnd;
@@ -10,6 +11,7 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
 import io.sealflow.protocol.metadata.SinkSubscription;
+import io.sealflow.protocol.metadata.WithheldSinks;
 import io.sealflow.protocol.topology.Sink;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +53,16 @@ final class SinkRetention {
     isAging = false;
   }
 
+  /** Returns the time for which the sinks keep each record of the output {@code group} at least. */
+  long getMinAgeMillis(LogGroup group) {
+    return metadata.getVersions().topology().sinks().stream()
+        .filter(sink -> sink.retentionMillis() != Sink.UNTIL_CONSUMED)
+        .filter(sink -> metadata.getVersions().getSinkLogs(sink.name()).contains(group.getLog(0)))
+        .mapToLong(Sink::retentionMillis)
+        .max()
+        .orElse(0);
+  }
+
   private long getClockMillis() {
     return startMillis + TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
   }
@@ -64,8 +76,15 @@ final class SinkRetention {
    */
   long[] computeLimits(
       int sink, List<LogPosition> ends, RecordEnds recordEnds, Transaction transaction) {
-    long retentionMillis =
-        Objects.requireNonNull(metadata.getTopology()).sinks().get(sink).retentionMillis();
+    Sink definition = Objects.requireNonNull(metadata.getTopology()).sinks().get(sink);
+    if (WithheldSinks.containsSink(metadata, definition.name())) {
+      // Nobody can read its records, so their retention starts anew afterwards.
+      metadata
+          .getRecords(RecordKey.Kind.RETENTION_SAMPLE, sink, RetentionSample.class)
+          .forEach(sample -> transaction.delete(sample.getKey()));
+      return new long[ends.size()];
+    }
+    long retentionMillis = definition.retentionMillis();
     List<SinkSubscription> subscriptions =
         metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, sink, SinkSubscription.class);
     long[] endOffsets = ends.stream().mapToLong(LogPosition::offset).toArray();

@@ -18,7 +18,9 @@ import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import java.util.HashSet;
 import java.util.List;
@@ -119,8 +121,6 @@ public final class SubscriptionService {
     HistoryChecks.checkCursor(
         context,
         request.history(),
-        request.subscription().positions(),
-        call,
         isContained -> {
           if (isContained) {
             CallTransactions.commitAndReply(
@@ -131,7 +131,9 @@ public final class SubscriptionService {
           } else {
             call.fail(
                 Code.INVALID_REQUEST,
-                "the cursor belongs to a history that the cluster lacks, as after a restore; open the consumer again");
+                request.history().equals(HistoryPosition.UNKNOWN)
+                    ? "the cursor " + ReleasedCursorAcceptance.REFUSAL
+                    : "the cursor belongs to a history that the cluster lacks, as after a restore; open the consumer again");
           }
         });
   }

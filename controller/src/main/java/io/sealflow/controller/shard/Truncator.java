@@ -238,9 +238,19 @@ public final class Truncator {
               group,
               offsets,
               Math.max(appliedOffset, previous.appliedOffset()),
-              deletedRecordEnds));
+              deletedRecordEnds,
+              findEmissionBound(previous, deletedRecordEnds)));
     }
     return hasAdvanced;
+  }
+
+  /** Returns {@link Truncation#emittedBeforeMillis} for the successor of {@code previous}. */
+  private long findEmissionBound(Truncation previous, List<RecordEnd> recordEnds) {
+    return recordEnds.equals(previous.recordEnds())
+        ? previous.emittedBeforeMillis()
+        : Math.max(
+            previous.emittedBeforeMillis(),
+            context.getLoop().getWallClockMillis() - retention.getMinAgeMillis(previous.group()));
   }
 
   /** Returns the offset from which the version that is being activated will read {@code log}. */

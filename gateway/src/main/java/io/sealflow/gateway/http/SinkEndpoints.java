@@ -3,6 +3,7 @@ package io.sealflow.gateway.http;
 import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
+import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
@@ -69,10 +70,18 @@ final class SinkEndpoints {
   /** Does the part of an opening that may wait for the controllers, which needs no memory. */
   private ConsumerOptions resolveStart(Request request, ConsumerOptions options) {
     try (var _ = options.subscription() == null ? null : controllerPermits.acquirePermit()) {
-      Cursor start = subscriptions.findStart(request, options);
+      SinkConsumer start = subscriptions.findStart(request, options);
+      reportMissedRecords(request, start);
       return options.subscription() == null && options.cursor() == null
           ? options
-          : ConsumerOptions.of(options.sink()).withCursor(start);
+          : ConsumerOptions.of(options.sink()).withCursor(start.getCursor());
+    }
+  }
+
+  private static void reportMissedRecords(Request request, SinkConsumer consumer) {
+    MissedRecords missed = consumer.getMissedRecords();
+    if (missed != null) {
+      request.setHeader("Sealflow-Missed-Before", missed.emittedBefore().toString());
     }
   }
 
@@ -105,6 +114,7 @@ final class SinkEndpoints {
         SinkCopier copier = new SinkCopier(consumer, body, limit, false);
         outcome = copyRecords(consumer, copier, isProbe);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
+        reportMissedRecords(request, consumer);
         // One shard can fill the response before the others answer, or although they never do.
         if (consumer.hasCaughtUp() || (isFull(copier) && consumer.isOpeningEndKnown())) {
           outages.recordAnswer(options.sink());
@@ -181,6 +191,7 @@ final class SinkEndpoints {
           throw failure;
         }
       }
+      reportMissedRecords(request, consumer);
       request.sendJson(200, Map.of("cursor", consumer.getCursor().toString()));
     }
   }

@@ -1,7 +1,6 @@
 package io.sealflow.gateway.http;
 
 import io.sealflow.client.ConsumerOptions;
-import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.client.SubscriptionCreation;
@@ -29,14 +28,16 @@ final class SubscriptionChanges {
     return runOpening(request, options, Function.identity());
   }
 
-  /** Returns where a consumer starts. Closes it at once, so that it reads nothing ahead. */
-  Cursor findStart(Request request, ConsumerOptions options) {
+  /**
+   * Returns a consumer that tells where it starts. It is closed, so that it reads nothing ahead.
+   */
+  SinkConsumer findStart(Request request, ConsumerOptions options) {
     return runOpening(
         request,
         options,
         consumer -> {
           consumer.close();
-          return consumer.getCursor();
+          return consumer;
         });
   }
 

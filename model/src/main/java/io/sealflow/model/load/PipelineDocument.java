@@ -122,8 +122,25 @@ public final class PipelineDocument {
     return new PipelineDocument(NodeFactory.replaceValue(root, keys, value), context);
   }
 
+  /** Returns a value that is equal for documents that differ only in layout and comments. */
+  public Object describeContents() {
+    return describeNode(root);
+  }
+
+  private static Object describeNode(Node node) {
+    return switch (node) {
+      case Node.Scalar scalar -> Map.entry(scalar.text(), scalar.plain());
+      case Node.Sequence sequence ->
+          sequence.items().stream().map(PipelineDocument::describeNode).toList();
+      case Node.Mapping mapping ->
+          mapping.entries().values().stream()
+              .map(entry -> Map.of(entry.key().text(), describeNode(entry.value())))
+              .toList();
+    };
+  }
+
   /** Returns the {@code table} values of all components. */
-  List<String> getTableNames() {
+  public List<String> getTableNames() {
     if (!(root.find("components") instanceof Node.Mapping components)) {
       return List.of();
     }

@@ -3,11 +3,13 @@ package io.sealflow.node.pipeline;
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
-import io.sealflow.planner.change.ComponentChange;
+import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.planner.change.SealWindows;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -52,24 +54,20 @@ public record CheckedChange(
   /** Compares {@code bundle} with {@code activeBundle}, which is that of {@code status}. */
   public static CheckedChange check(
       VersionStatus status, Bundle activeBundle, Bundle bundle, Overrides overrides) {
+    return check(status, activeBundle, bundle, overrides, Set.of());
+  }
+
+  /** {@code emptySources} are those that are known to have no event before the barrier. */
+  static CheckedChange check(
+      VersionStatus status,
+      Bundle activeBundle,
+      Bundle bundle,
+      Overrides overrides,
+      Set<String> emptySources) {
     Bundle running = ReleasedBundles.addMissingPlan(activeBundle);
     PipelineVersions versions = status.getVersions();
     PipelineVersion active = versions.getActive();
-    Map<String, Long> futureEventTimes = new HashMap<>(status.lastEventTimes());
-    futureEventTimes.keySet().retainAll(status.presentTimes().keySet());
-    ChangeReport report =
-        ChangeAnalyzer.analyze(
-            new ChangeAnalyzer.Running(
-                running,
-                active.lastEventTimes(),
-                futureEventTimes,
-                versions.topology().sources().stream().map(Source::name).toList(),
-                status.unboundedSources(),
-                status.sourcesSealedAhead(),
-                active.number() > 1),
-            bundle,
-            overrides.accepted,
-            overrides.reset);
+    ChangeReport report = analyzeChange(status, running, bundle, overrides, emptySources);
     CompiledPipeline pipeline = new PipelineCompiler().compile(report.bundle());
     Topology topology = pipeline.getTopology();
     List<String> refusals = new ArrayList<>(report.getRefusals());
@@ -86,10 +84,24 @@ public record CheckedChange(
     }
     boolean hasOtherRetention =
         !status.deployment().withRetentionsOf(topology).equals(status.deployment());
-    boolean hasEqualStreams = lines.isEmpty() && keepsAllComponents(report);
-    if (hasOtherRetention && hasEqualStreams) {
-      lines.add("The new retention applies at once, also if the switch is cancelled.");
-    }
+    boolean hasEqualFiles = RetentionChanges.areEqualApartFromRetention(running, bundle);
+    boolean changesOnlyRetention =
+        hasOtherRetention && hasEqualFiles && overrides.equals(Overrides.NONE);
+    // The stored file lacks the retentions that have been set without a barrier.
+    Bundle compared =
+        hasEqualFiles && RetentionChanges.declareOtherSinks(running, bundle)
+            ? analyzeChange(
+                    status,
+                    running,
+                    Bundles.planBundle(running, RuleVersion.CURRENT),
+                    overrides,
+                    emptySources)
+                .bundle()
+            : report.bundle();
+    boolean isIdentical =
+        !status.hasCorrectedShards()
+            && !hasOtherRetention
+            && computeFingerprint(running, active).equals(computeFingerprint(compared, active));
     String description =
         report.render(findStartTimes(status))
             + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
@@ -101,25 +113,44 @@ public record CheckedChange(
             findStarts(report, pipeline, status),
             List.copyOf(status.presentTimes().keySet()),
             status.sourcesSealedAhead(),
-            hasOtherRetention && hasEqualStreams,
+            changesOnlyRetention,
             JarCompatibility.findIncompatibilities(running, report, status.hasCorrectedShards())),
-        refusals,
-        description,
-        !status.hasCorrectedShards()
-            && !hasOtherRetention
-            && computeFingerprint(running, active)
-                .equals(computeFingerprint(report.bundle(), active)));
+        changesOnlyRetention ? List.of() : refusals,
+        changesOnlyRetention
+            ? "Only the retention of sinks changes. No output pauses.\n"
+            : description,
+        isIdentical);
+  }
+
+  private static ChangeReport analyzeChange(
+      VersionStatus status,
+      Bundle running,
+      Bundle bundle,
+      Overrides overrides,
+      Set<String> emptySources) {
+    PipelineVersions versions = status.getVersions();
+    PipelineVersion active = versions.getActive();
+    Map<String, Long> futureEventTimes = new HashMap<>(status.lastEventTimes());
+    futureEventTimes.keySet().retainAll(status.presentTimes().keySet());
+    return ChangeAnalyzer.analyze(
+        new ChangeAnalyzer.Running(
+            running,
+            active.lastEventTimes(),
+            futureEventTimes,
+            versions.topology().sources().stream().map(Source::name).toList(),
+            status.unboundedSources(),
+            status.sourcesSealedAhead(),
+            active.number() > 1,
+            emptySources),
+        bundle,
+        overrides.accepted,
+        overrides.reset);
   }
 
   private static Map<String, Long> findStartTimes(VersionStatus status) {
     Map<String, Long> startTimes = new HashMap<>(status.lastEventTimes());
     startTimes.putAll(status.presentTimes());
     return startTimes;
-  }
-
-  private static boolean keepsAllComponents(ChangeReport report) {
-    return report.components().stream()
-        .allMatch(change -> change.kind() == ComponentChange.Kind.KEPT);
   }
 
   /** A corrected shard changes its jars also if the new ones are those of the active version. */

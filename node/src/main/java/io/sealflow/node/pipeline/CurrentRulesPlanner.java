@@ -1,44 +1,87 @@
 package io.sealflow.node.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.Sink;
+import io.sealflow.model.load.InvalidPipelineException;
+import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.RuleCorrections;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.topology.Bundle;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Plans an upgrade on {@code executor}. It runs no custom code, because the jars stay the same. */
+/** Plans an upgrade on {@code executor}. The jars stay the same, so no custom callback runs. */
 public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
   @Override
   public CompletableFuture<Outcome> planUpgrade(
-      VersionStatus status, Supplier<Bundle> activeBundle) {
+      VersionStatus status, Set<String> emptySources, Supplier<Bundle> activeBundle) {
     Bundle active = activeBundle.get();
     // Every new leader comes here, and loading a JSON parser would delay its first step.
     String plan = active.plan();
     return plan != null && plan.contains("\"rules\":\"" + RuleVersion.CURRENT + "\"")
         ? CompletableFuture.completedFuture(new Outcome.Unneeded())
         : CompletableFuture.supplyAsync(
-            () -> compareRules(status, ReleasedBundles.addMissingPlan(active)), executor);
+            () -> compareRules(status, emptySources, ReleasedBundles.addMissingPlan(active)),
+            executor);
   }
 
-  private static Outcome compareRules(VersionStatus status, Bundle active) {
-    Bundle planned = Bundles.planBundle(active, RuleVersion.CURRENT);
-    boolean hasNegativeZeroKeys = RuleCorrections.hasNegativeZeroKeys(StoredPlans.read(active));
-    if (!hasNegativeZeroKeys && !RuleCorrections.affectsResults(active, planned)) {
+  private static Outcome compareRules(
+      VersionStatus status, Set<String> emptySources, Bundle active) {
+    Plan activePlan = StoredPlans.read(active);
+    boolean isReplacement = status.getVersions().getActive().number() > 1;
+    boolean hasNegativeZeroKeys = RuleCorrections.hasNegativeZeroKeys(activePlan);
+    Bundle planned;
+    try {
+      planned = Bundles.planBundle(active, RuleVersion.CURRENT);
+    } catch (InvalidPipelineException invalid) {
+      Set<String> names =
+          RuleCorrections.findCorrectedNames(
+              active, Bundles.planDespiteDiagnostics(active), isReplacement);
+      invalid.getDiagnostics().forEach(error -> names.add(requireNonNull(error.component())));
+      return new Outcome.Refused(
+          String.valueOf(invalid.getMessage()), findSinks(activePlan, names), hasNegativeZeroKeys);
+    }
+    Set<String> names =
+        RuleCorrections.findCorrectedNames(active, StoredPlans.read(planned), isReplacement);
+    if (names.isEmpty()) {
       return new Outcome.Unneeded();
     }
     CheckedChange checked =
-        CheckedChange.check(status, active, planned, CheckedChange.Overrides.NONE);
+        CheckedChange.check(status, active, planned, CheckedChange.Overrides.NONE, emptySources);
     ReplacementClient.Change change = checked.change();
+    List<String> sinks = findSinks(activePlan, names);
     return checked.refusals().isEmpty()
         ? new Outcome.Planned(
-            change.bundle(), change.topology(), change.components(), hasNegativeZeroKeys)
-        : new Outcome.Refused(String.join("; ", checked.refusals()));
+            change.bundle(), change.topology(), change.components(), sinks, hasNegativeZeroKeys)
+        : new Outcome.Refused(String.join("; ", checked.refusals()), sinks, hasNegativeZeroKeys);
+  }
+
+  /** Returns the sinks that depend on one of the sources or components {@code names}. */
+  private static List<String> findSinks(Plan plan, Set<String> names) {
+    Pipeline pipeline = plan.graph().getPipeline();
+    Predicate<String> isAffected =
+        component ->
+            names.contains(component)
+                || pipeline.getComponent(component).getInputs().stream()
+                    .anyMatch(input -> names.contains(input.stream()));
+    return pipeline.sinks().stream()
+        .map(Sink::stream)
+        .filter(
+            stream ->
+                names.contains(stream)
+                    || plan.graph().findUpstreamComponents(stream).stream().anyMatch(isAffected))
+        .toList();
   }
 }

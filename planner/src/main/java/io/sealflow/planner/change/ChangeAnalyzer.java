@@ -7,11 +7,13 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Source;
 import io.sealflow.operators.RecordVersions;
+import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.custom.CustomFactory;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.StreamGraph;
 import io.sealflow.plan.WindowStart;
+import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ComponentChange.Kind;
 import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.planner.plan.Planner;
@@ -47,6 +49,7 @@ public final class ChangeAnalyzer {
    * @param unboundedSources those with events whose times were not recorded
    * @param sourcesSealedAhead those whose seals may have fired timers beyond their last event time
    * @param isReplacement whether it has replaced another version
+   * @param emptySources those that are known to have no event before the barrier
    */
   public record Running(
       Bundle bundle,
@@ -55,14 +58,23 @@ public final class ChangeAnalyzer {
       List<String> earlierSources,
       List<String> unboundedSources,
       List<String> sourcesSealedAhead,
-      boolean isReplacement) {
+      boolean isReplacement,
+      Set<String> emptySources) {
     /**
      * Creates a version that has all sources of its cluster, and knows their event times and its
      * stored ranges.
      */
     public Running(
         Bundle bundle, Map<String, Long> lastEventTimes, Map<String, Long> futureEventTimes) {
-      this(bundle, lastEventTimes, futureEventTimes, List.of(), List.of(), List.of(), false);
+      this(
+          bundle,
+          lastEventTimes,
+          futureEventTimes,
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          Set.of());
     }
   }
 
@@ -77,10 +89,12 @@ public final class ChangeAnalyzer {
   private final Set<String> acceptedNames;
   private final Set<String> resetNames;
   private final ChangeDetails details;
+  private final Running running;
   private final Map<String, StateComparison> comparisons = new HashMap<>();
 
   private ChangeAnalyzer(
       Running running, Bundle bundle, Set<String> acceptedNames, Set<String> resetNames) {
+    this.running = running;
     futureEventTimes = running.futureEventTimes();
     earlierSources = running.earlierSources();
     unboundedSources = running.unboundedSources();
@@ -123,6 +137,9 @@ public final class ChangeAnalyzer {
         (_, change) -> addFiredTimerRisk(addUnknownTimeRisk(addFutureEventRisk(change))));
     List<String> restoredNames =
         comparisons.keySet().stream().filter(name -> !losesState(name)).sorted().toList();
+    var undecidable = new UndecidableState(before, after, running.emptySources());
+    restoredNames.forEach(
+        name -> changes.computeIfPresent(name, (_, change) -> undecidable.addRisks(change)));
     for (String name : before.analysis().components().keySet()) {
       changes.computeIfAbsent(name, this::analyzeDropped);
     }
@@ -135,33 +152,44 @@ public final class ChangeAnalyzer {
             recordVersions,
             name -> findWindowStart(Objects.requireNonNull(changes.get(name))) != null);
     StoredRanges storedRanges = runningRanges.inheritRanges(after, variants, restoredNames);
+    List<String> orderedNames =
+        restoredNames.stream().filter(name -> needsOrder(name, storedRanges)).toList();
+    if (!after.plan().catalog().getHistory().orderedThresholds().containsAll(orderedNames)) {
+      return analyze(
+          running,
+          Bundles.orderThresholds(after.bundle(), orderedNames),
+          acceptedNames,
+          resetNames);
+    }
     changes.replaceAll((_, change) -> addMonotonicityRisk(change, storedRanges));
     versionPlanner
         .getRisks()
         .forEach(
             (name, risk) -> changes.computeIfPresent(name, (_, change) -> change.addRisk(risk)));
     Plan plan =
-        Planner.createPlan(
-                after.analysis(),
-                after
-                    .plan()
-                    .catalog()
-                    .withHistory(
-                        StateHistories.extendHistory(
-                            before, after, restoredNames, recordVersions, storedRanges)),
-                PlannerOptions.parse(after.bundle().options()),
-                findWindowStarts(changes))
-            .withKeptShardings(
-                changes.values().stream()
-                    .filter(this::keepsSharding)
-                    .map(ComponentChange::name)
-                    .toList());
+        createPlan(
+            changes,
+            StateHistories.extendHistory(
+                before, after, restoredNames, recordVersions, storedRanges));
     return new ChangeReport(
         List.copyOf(changes.values()),
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
         restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList(),
         versionPlanner.findDrainedComponents());
+  }
+
+  private Plan createPlan(Map<String, ComponentChange> changes, StateHistory history) {
+    return Planner.createPlan(
+            after.analysis(),
+            after.plan().catalog().withHistory(history),
+            PlannerOptions.parse(after.bundle().options()),
+            findWindowStarts(changes))
+        .withKeptShardings(
+            changes.values().stream()
+                .filter(this::keepsSharding)
+                .map(ComponentChange::name)
+                .toList());
   }
 
   private List<WindowStart> findWindowStarts(Map<String, ComponentChange> changes) {
@@ -233,6 +261,26 @@ public final class ChangeAnalyzer {
                 "a later window would lack the output of the timers of %s that the seals of %s have fired"
                     .formatted(components, sources),
                 "--accept " + change.name() + " emits such windows without that output"));
+  }
+
+  /**
+   * Returns whether the restored threshold {@code name} is placed ORDER instead of being refused,
+   * because an upgrade, and not an edit, has left its monotonicity unproven.
+   */
+  private boolean needsOrder(String name, StoredRanges storedRanges) {
+    if (acceptedNames.contains(name)
+        || !(after.getComponent(name) instanceof Component.Threshold)) {
+      return false;
+    }
+    boolean losesOrderByRules =
+        before.getStage(name).mode().isOrdered()
+            && before.analysis().pipeline().rules() != after.analysis().pipeline().rules()
+            && before.hasEqualTextAndJars(after);
+    return (losesOrderByRules
+            || before.plan().catalog().getHistory().orderedThresholds().contains(name)
+            || runningRanges.wasNeverProven(name))
+        && (StateHistories.hasUnprovenMonotonicity(before, after, name)
+            || storedRanges.breaksMonotonicity(name, false));
   }
 
   private ComponentChange addMonotonicityRisk(ComponentChange change, StoredRanges storedRanges) {

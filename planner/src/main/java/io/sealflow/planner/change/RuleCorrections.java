@@ -5,16 +5,17 @@ import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
-import io.sealflow.model.Source;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.plan.Plan;
-import io.sealflow.plan.StoredPlans;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Bundle;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,81 +23,85 @@ import java.util.stream.Stream;
 public final class RuleCorrections {
   private RuleCorrections() {}
 
-  /** Returns whether some input can have other results under the rules of {@code after}. */
-  public static boolean affectsResults(Bundle before, Bundle after) {
-    Plan earlier = StoredPlans.read(before);
-    Plan current = StoredPlans.read(after);
-    return changesTiming(earlier, current)
-        || changesValues(earlier.graph().getPipeline(), current.graph().getPipeline())
-        || (!earlier.graph().getPipeline().rules().isAtLeast(RuleVersion.V3)
-            && (hasCorrectedFailures(current)
-                || hasFloatSumResult(current)
-                || roundsSealsToWindows(current)));
+  /**
+   * Returns the sources and components that can have other results under the rules of {@code
+   * after}.
+   *
+   * @param isReplacement whether {@code before} has replaced another version
+   */
+  public static Set<String> findCorrectedNames(Bundle before, Plan after, boolean isReplacement) {
+    PlannedVersion earlier = PlannedVersion.read(before, new HashMap<>());
+    StoredRanges ranges = StoredRanges.readRanges(earlier, isReplacement);
+    Pipeline pipeline = earlier.plan().graph().getPipeline();
+    Set<Object> timings =
+        getTasks(earlier.plan()).map(RuleCorrections::describeTiming).collect(Collectors.toSet());
+    Set<String> names = new TreeSet<>();
+    getTasks(after)
+        .filter(task -> changesTiming(task, timings) || ranges.wasNeverProven(task.getName()))
+        .forEach(task -> names.add(task.getName()));
+    if (!pipeline.rules().isAtLeast(RuleVersion.V2)) {
+      // V1 parses the text of casts and tables otherwise, and its expressions can yield -0.0.
+      Map<String, Object> values = describeValues(after.graph().getPipeline());
+      values.entrySet().removeAll(describeValues(pipeline).entrySet());
+      names.addAll(values.keySet());
+      getTasks(after)
+          .filter(RuleCorrections::hasFloatKey)
+          .forEach(task -> names.add(task.getName()));
+    }
+    if (!pipeline.rules().isAtLeast(RuleVersion.V3)) {
+      getTasks(after)
+          .map(Task::component)
+          .filter(each -> hasCorrectedFailures(after, each) || hasFloatSumResult(each))
+          .forEach(each -> names.add(each.getName()));
+      after.topology().sources().stream()
+          .filter(source -> source.seal() != null && source.seal().window() != null)
+          .forEach(source -> names.add(source.name()));
+    }
+    return names;
   }
 
   /** V3 corrects what a failed callback, or a failed expression of a threshold, leaves behind. */
-  private static boolean hasCorrectedFailures(Plan plan) {
-    return getTasks(plan)
-        .map(Task::component)
-        .filter(each -> each instanceof Component.Custom || each instanceof Component.Threshold)
-        .anyMatch(plan.catalog()::canFail);
+  private static boolean hasCorrectedFailures(Plan plan, Component component) {
+    return (component instanceof Component.Custom || component instanceof Component.Threshold)
+        && plan.catalog().canFail(component);
   }
 
   /** Before V3, an aggregate emits an infinity for a float64 sum that has overflowed. */
-  private static boolean hasFloatSumResult(Plan plan) {
-    return getTasks(plan)
-        .flatMap(task -> StateComparison.getResults(task.component()).stream())
-        .anyMatch(
-            result -> plan.graph().getPipeline().rules().hasCheckedFloatSum(result.expression()));
+  private static boolean hasFloatSumResult(Component component) {
+    return StateComparison.getResults(component).stream()
+        .anyMatch(result -> RuleVersion.CURRENT.hasCheckedFloatSum(result.expression()));
   }
 
-  private static boolean roundsSealsToWindows(Plan plan) {
-    return plan.topology().sources().stream()
-        .anyMatch(source -> source.seal() != null && source.seal().window() != null);
+  private static Map<String, Object> describeValues(Pipeline pipeline) {
+    Map<String, Object> values = new HashMap<>();
+    pipeline.sources().forEach(source -> values.put(source.name(), source.derived()));
+    pipeline.components().forEach(each -> values.put(each.getName(), describeValues(each)));
+    return values;
   }
 
-  /** V1 parses the text of casts and tables otherwise, and its expressions can yield -0.0. */
-  private static boolean changesValues(Pipeline before, Pipeline after) {
-    return before.rules() == RuleVersion.V1
-        && !describeValues(before).equals(describeValues(after));
-  }
-
-  private static List<Object> describeValues(Pipeline pipeline) {
-    return Stream.<Object>concat(
-            pipeline.sources().stream().map(Source::derived),
-            pipeline.components().stream()
-                .map(
-                    component ->
-                        switch (component) {
-                          case Component.Threshold threshold ->
-                              List.of(threshold.when(), threshold.select());
-                          case Component.Aggregate(
-                                  var signature,
-                                  var by,
-                                  var compute,
-                                  var having,
-                                  var running,
-                                  var sliding,
-                                  _) ->
-                              Arrays.asList(signature, by, compute, having, running, sliding);
-                          default -> component;
-                        }))
-        .toList();
+  private static Object describeValues(Component component) {
+    return switch (component) {
+      case Component.Threshold threshold -> List.of(threshold.when(), threshold.select());
+      case Component.Aggregate(
+              var signature,
+              var by,
+              var compute,
+              var having,
+              var running,
+              var sliding,
+              _) ->
+          Arrays.asList(signature, by, compute, having, running, sliding);
+      default -> component;
+    };
   }
 
   /**
-   * Returns whether a component of {@code after} waits or orders otherwise than in {@code before}.
-   * One that no longer waits at all had right results.
+   * Returns whether {@code task} waits or orders otherwise than in {@code earlierTimings}. One that
+   * no longer waits at all had right results.
    */
-  private static boolean changesTiming(Plan before, Plan after) {
-    Set<Object> previous =
-        getTasks(before).map(RuleCorrections::describeTiming).collect(Collectors.toSet());
-    return getTasks(after)
-        .filter(
-            task ->
-                task.inputs().stream()
-                    .anyMatch(input -> input.handling() != Task.Handling.IMMEDIATE))
-        .anyMatch(task -> !previous.contains(describeTiming(task)));
+  private static boolean changesTiming(Task task, Set<Object> earlierTimings) {
+    return task.inputs().stream().anyMatch(input -> input.handling() != Task.Handling.IMMEDIATE)
+        && !earlierTimings.contains(describeTiming(task));
   }
 
   /** Returns whether {@code plan} can keep -0.0 apart from 0.0, as a key or as a distinct value. */
@@ -107,7 +112,7 @@ public final class RuleCorrections {
             .anyMatch(RuleCorrections::hasFloatKey);
   }
 
-  private static boolean hasFloatKey(Task task) {
+  static boolean hasFloatKey(Task task) {
     Stream<FieldType> keyTypes =
         task.component().getInputs().getFirst().schema().fields().stream()
             .filter(field -> task.gate().contains(field.name()))

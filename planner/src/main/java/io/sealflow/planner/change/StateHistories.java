@@ -68,7 +68,8 @@ final class StateHistories {
             .filter(name -> canHoldErrors(before, name) && !canDefinitionFail(after, name))
             .toList(),
         RuleCorrections.hasNegativeZeroKeys(before.plan()),
-        storedRanges.ranges());
+        storedRanges.ranges(),
+        after.plan().catalog().getHistory().orderedThresholds());
   }
 
   /**

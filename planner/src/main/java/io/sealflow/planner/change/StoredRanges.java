@@ -90,6 +90,16 @@ record StoredRanges(PlannedVersion version, ComponentVariants variants, List<Sto
                     each -> RangeRule.isMonotone((Component.Threshold) each.component(), input)));
   }
 
+  /**
+   * Returns whether {@code name} is an unordered threshold that may get the unrecorded values of a
+   * replacement under release b34eadf1. Release 25aab069 let such a threshold run on.
+   */
+  boolean wasNeverProven(String name) {
+    return !version.analysis().pipeline().rules().isAtLeast(RuleVersion.V4)
+        && ranges.stream().anyMatch(each -> Range.of(each.min(), each.max()).equals(Range.INT64))
+        && breaksMonotonicity(name, false);
+  }
+
   private static List<String> findStatefulNames(PlannedVersion version) {
     return version.analysis().components().keySet().stream()
         .filter(version::hasState)

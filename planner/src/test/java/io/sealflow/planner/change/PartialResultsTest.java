@@ -457,7 +457,7 @@ class PartialResultsTest {
                 "added: {type: aggregate, input: returned, by: [hour], compute: {row_count: count(*)}}");
     var running =
         new ChangeAnalyzer.Running(
-            BUNDLE, Map.of(), Map.of(), List.of("returned"), List.of(), List.of(), false);
+            BUNDLE, Map.of(), Map.of(), List.of("returned"), List.of(), List.of(), false, Set.of());
 
     assertThat(analyze(running, text).getStarts())
         .containsEntry("added", ComponentStart.COMPLETE_WINDOWS);
@@ -467,7 +467,7 @@ class PartialResultsTest {
   void addedComponentIsRefusedIfEventTimesAreUnknown() {
     var running =
         new ChangeAnalyzer.Running(
-            BUNDLE, Map.of(), Map.of(), List.of(), List.of("events"), List.of(), false);
+            BUNDLE, Map.of(), Map.of(), List.of(), List.of("events"), List.of(), false, Set.of());
 
     assertThat(analyze(running, PIPELINE.replace("# more", JOIN)).getRefusals())
         .singleElement()

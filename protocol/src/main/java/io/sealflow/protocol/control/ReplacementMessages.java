@@ -10,6 +10,7 @@ import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -36,8 +37,6 @@ public final class ReplacementMessages implements MessageCatalog {
    *
    * @param id a random number; repeating it has no effect
    * @param planned the bundle's own topology
-   * @param appliesRetentionAtOnce whether the retentions of {@code planned} apply from now on, also
-   *     after a cancellation. They may free the space that the shards need to reach the barrier
    */
   @MessageType(id = 291, senders = Role.ADMIN)
   public record StartReplacement(
@@ -47,9 +46,25 @@ public final class ReplacementMessages implements MessageCatalog {
       Map<String, ComponentStart> components,
       List<String> futureDatedSources,
       List<String> sourcesSealedAhead,
-      boolean appliesRetentionAtOnce,
       long timeoutMillis)
       implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
+  /**
+   * Gives the sinks of the active version the retentions of {@code planned}, without a barrier.
+   * Fails with CONFLICT as {@link StartReplacement} does.
+   */
+  @MessageType(id = 294, senders = Role.ADMIN)
+  public record SetRetentions(int activeVersion, Topology planned) implements ControlRequest<Done> {
+    @Override
+    public boolean needsCurrentStamp() {
+      return true;
+    }
+
     @Override
     public Class<Done> getReplyType() {
       return Done.class;

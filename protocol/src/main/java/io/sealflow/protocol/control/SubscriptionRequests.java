@@ -2,13 +2,12 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of consumers to the controller leader. */
@@ -86,15 +85,21 @@ public final class SubscriptionRequests implements MessageCatalog {
     }
   }
 
+  /** Stores the {@link ReleasedCursorAcceptance}. */
+  @MessageType(id = 295, senders = Role.ADMIN)
+  public record AcceptReleasedCursors() implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
+    }
+  }
+
   /**
-   * Asks whether the cluster's history contains {@code position}.
-   *
-   * @param readEnds the ends of the entries that a cursor has read, which are checked instead if
-   *     {@code position} is {@link HistoryPosition#UNKNOWN}
+   * Asks whether the cluster's history contains {@code position}. It contains {@link
+   * HistoryPosition#UNKNOWN} after {@link AcceptReleasedCursors}.
    */
   @MessageType(id = 214, senders = Role.CONSUMER)
-  public record CheckHistory(HistoryPosition position, List<LogPosition> readEnds)
-      implements ControlRequest<HistoryCheck> {
+  public record CheckHistory(HistoryPosition position) implements ControlRequest<HistoryCheck> {
     @Override
     public Class<HistoryCheck> getReplyType() {
       return HistoryCheck.class;

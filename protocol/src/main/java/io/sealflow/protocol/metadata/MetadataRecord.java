@@ -30,6 +30,8 @@ public sealed interface MetadataRecord
         EndedTopology,
         ReleasedLogEnds,
         ArchivedMarkPage,
-        ProducerOpening {
+        ProducerOpening,
+        WithheldSinks,
+        ReleasedCursorAcceptance {
   RecordKey getKey();
 }

@@ -18,6 +18,7 @@ public enum MetadataScope {
           TRUNCATION,
           TIMELINE,
           PIPELINE_VERSION,
+          WITHHELD_SINKS,
           ENDED_TOPOLOGY ->
           this != WRITER;
       case BUNDLE_CHUNK,
@@ -32,6 +33,7 @@ public enum MetadataScope {
           RETIRED_PRODUCER,
           DIGEST_ARCHIVE,
           RELEASED_LOG_ENDS,
+          RELEASED_CURSOR_ACCEPTANCE,
           ARCHIVED_MARK_PAGE,
           POISON_DECISIONS,
           REPLACEMENT,

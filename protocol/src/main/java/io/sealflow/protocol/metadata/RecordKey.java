@@ -34,7 +34,9 @@ public record RecordKey(Kind kind, int first, int second, String name)
     ENDED_TOPOLOGY,
     RELEASED_LOG_ENDS,
     ARCHIVED_MARK_PAGE,
-    PRODUCER_OPENING
+    PRODUCER_OPENING,
+    WITHHELD_SINKS,
+    RELEASED_CURSOR_ACCEPTANCE
   }
 
   private static final Comparator<RecordKey> ORDER =

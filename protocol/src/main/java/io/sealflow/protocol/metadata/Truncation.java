@@ -11,15 +11,18 @@ import java.util.List;
  * @param offsets by log index; 0 for logs beyond its length
  * @param appliedOffset for a cut log, the end of the cuts from which truncated outputs may derive
  * @param recordEnds for an output, by log index, where the deleted records end; may be empty
+ * @param emittedBeforeMillis for an output, a wall-clock time before which all deleted records were
+ *     emitted; 0 if it is unknown
  */
 public record Truncation(
     LogGroup group,
     long[] offsets,
     @SinceRevision(3) long appliedOffset,
-    @SinceRevision(3) List<RecordEnd> recordEnds)
+    @SinceRevision(3) List<RecordEnd> recordEnds,
+    @SinceRevision(4) long emittedBeforeMillis)
     implements MetadataRecord {
   public Truncation(LogGroup group, long[] offsets) {
-    this(group, offsets, 0, List.of());
+    this(group, offsets, 0, List.of(), 0);
   }
 
   @Override

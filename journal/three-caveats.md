@@ -1,0 +1,35 @@
+# Three caveats that were faults
+
+A model-run review found three places where the manual of release `25aab069` excused a loss or a wrong result.
+
+## A new reader could not tell that a sink had deleted records
+
+| Option | Result |
+|---|---|
+| Fail with `CURSOR_EXPIRED` | Rejected for readers. Every read without a cursor of a sink with a `retention` would fail, which was [a bug before](bug-expired-without-cursor.md). Chosen for the first start of a Kafka export, whose readers could never learn of the gap |
+| Report the number of deleted records | Not built. A log is truncated at the least offset of its subscriptions and of downstream checkpoints, where nobody knows the count |
+| Report that records are gone, and a time since which none is | Chosen. `Truncation` already told rows from markers, and now stores that time |
+
+The time is that of the deletion, less the sink's `retention`. The report can be a false alarm: if a deleted prefix ends before later records, and at no
+sampled offset, the controllers do not know whether it had rows.
+
+## A cancelled command deleted records
+
+A new `retention` applied at the start of its replacement, so that it could [free a full journal](bug-retention-at-full-journal.md). No shard reads
+the retention, so `SetRetentions` now changes the deployment in one transaction, and no barrier follows. With any other change, it applies only at the activation.
+
+The fingerprint of the bundle names the checkpoints of running shards, so the stored file keeps its old `retention`. `deploy` therefore compares files apart
+from retentions, and compares those with the ones in effect.
+
+## Outdated rules went on delivering
+
+| Option | Result |
+|---|---|
+| Admit no producers | Rejected, except for keys of -0.0. It stops ingest, and with it the sinks that are right |
+| Stop the affected shards | Not built. A barrier covers all saved input, so the old rules would compute the same records at the replacement. It needs a barrier for each stage |
+| Withhold the affected sinks | Chosen. `RuleCorrections` names the corrected components, and the leader stores the sinks behind them. Producers wait until that is stored |
+
+So the old rules still compute while a sink is withheld, and those records are delivered once the operator has replaced or accepted the deployment. The status says so.
+A withheld sink deletes nothing, and its retention starts anew afterwards. Otherwise its records would expire before anyone could read them.
+
+Tests: `QuietCursorTest`, `UnreadSinkTest`, `RuleUpgradeTest`, `KafkaExportTest`.

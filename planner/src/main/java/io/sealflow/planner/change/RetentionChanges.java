@@ -1,0 +1,51 @@
+package io.sealflow.planner.change;
+
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.Sink;
+import io.sealflow.model.load.CustomClassResolver;
+import io.sealflow.model.load.PipelineDocument;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.topology.Bundle;
+import java.util.Arrays;
+import java.util.List;
+
+/** Recognizes an edit of the retention of sinks, which no shard needs to know. */
+public final class RetentionChanges {
+  private RetentionChanges() {}
+
+  /** Returns whether two planned bundles have the same files and options, apart from retentions. */
+  public static boolean areEqualApartFromRetention(Bundle first, Bundle second) {
+    return describeDefinitions(first).equals(describeDefinitions(second))
+        && getSinkNames(first).equals(getSinkNames(second))
+        && PlannerOptions.parse(first.options()).equals(PlannerOptions.parse(second.options()))
+        && Arrays.deepEquals(first.jars().toArray(), second.jars().toArray())
+        && parseDocument(first).getTableNames().stream()
+            .allMatch(name -> Arrays.equals(first.tables().get(name), second.tables().get(name)));
+  }
+
+  /** Returns whether the pipeline files of two bundles differ in {@code sinks}. */
+  public static boolean declareOtherSinks(Bundle first, Bundle second) {
+    return !getDeclaredSinks(first).equals(getDeclaredSinks(second));
+  }
+
+  private static List<Sink> getDeclaredSinks(Bundle bundle) {
+    return StoredPlans.read(bundle).graph().getPipeline().sinks();
+  }
+
+  private static List<String> getSinkNames(Bundle bundle) {
+    return StoredPlans.read(bundle).topology().sinks().stream()
+        .map(sink -> sink.name())
+        .sorted()
+        .toList();
+  }
+
+  private static Object describeDefinitions(Bundle bundle) {
+    return parseDocument(bundle).withValue(List.of("sinks"), null).describeContents();
+  }
+
+  private static PipelineDocument parseDocument(Bundle bundle) {
+    return PipelineDocument.parse(
+        StoredPlans.getFiles(bundle, RuleVersion.CURRENT), CustomClassResolver.NONE);
+  }
+}
