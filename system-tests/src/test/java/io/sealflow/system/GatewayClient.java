@@ -9,13 +9,14 @@ import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 
 /** Calls one gateway with one credential. */
 final class GatewayClient {
-  record Reply(int status, String body, String cursor) {
+  record Reply(int status, String body, String cursor, HttpHeaders headers) {
     JsonNode parseBody() throws IOException {
       return new ObjectMapper().readTree(body);
     }
@@ -66,6 +67,7 @@ final class GatewayClient {
     return new Reply(
         response.statusCode(),
         response.body(),
-        response.headers().firstValue("Sealflow-Cursor").orElse(""));
+        response.headers().firstValue("Sealflow-Cursor").orElse(""),
+        response.headers());
   }
 }

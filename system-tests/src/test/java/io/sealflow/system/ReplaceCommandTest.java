@@ -110,6 +110,50 @@ class ReplaceCommandTest {
     }
   }
 
+  @Test
+  void retentionChangesWithoutANewVersionAndNewReadersLearnOfItsDeletions() throws Exception {
+    Path first = Files.writeString(directory.resolve("first.yaml"), FIRST);
+    Path second =
+        Files.writeString(
+            directory.resolve("second.yaml"),
+            FIRST.replace("[totals,", "[{stream: totals, retention: 1s},"));
+    try (var cluster =
+        LocalCluster.start(directory.resolve("cluster"), new ClusterLayout(1, 3, 3, 1, Map.of()))) {
+      assertThat(execute("deploy", first).status()).isZero();
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("cluster/credentials/admin.pem"));
+      assertThat(gateway.post(EVENTS + 0, formatEvent(0, 1, 200, "")).status()).isEqualTo(200);
+      seal(gateway, 1);
+      assertThat(execute("consume", "totals").error()).doesNotContain("missed");
+
+      assertThat(execute("deploy", second).error()).contains("--replace");
+      assertThat(execute("deploy", second, "--replace").output()).contains("Version 1 continues");
+      assertThat(execute("deploy", second, "--replace").output()).contains("nothing was changed");
+      assertThat(execute("deploy", second).status()).isZero();
+      assertThat(execute("deploy", first).error()).contains("another retention");
+
+      String header = "Sealflow-Missed-Before";
+      Conditions.waitUntil(
+          "the record is deleted",
+          () -> gateway.get("/v1/sinks/totals").headers().firstValue(header).isPresent());
+      assertThat(gateway.get("/v1/sinks/totals?subscription=late").headers().firstValue(header))
+          .isPresent();
+      assertThat(
+              gateway
+                  .send("PUT", "/v1/sinks/totals/subscriptions/late", "")
+                  .headers()
+                  .firstValue(header))
+          .isPresent();
+      assertThat(gateway.get("/v1/sinks/totals?subscription=late").headers().firstValue(header))
+          .isEmpty();
+      assertThat(gateway.get("/v1/sinks/counts").headers().firstValue(header)).isEmpty();
+      assertThat(execute("consume", "totals").error())
+          .startsWith("missed: the sink 'totals' has deleted");
+    }
+  }
+
   private static String formatEvent(int hour, int merchant, int amount, String furtherFields) {
     return "{\"time\": \"2026-01-01T0%d:30:00Z\", \"merchant\": %d, \"amount\": %d%s}\n"
         .formatted(hour, merchant, amount, furtherFields);
