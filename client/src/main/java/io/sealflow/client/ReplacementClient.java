@@ -30,7 +30,7 @@ public final class ReplacementClient {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-  private static final int MAX_ALARM_POLL_COUNT = 200;
+  private static final Duration ALARM_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * A checked change.
@@ -135,7 +135,10 @@ public final class ReplacementClient {
                       .sendCall(
                           new CorrectShards(
                               planned.fingerprint(), planned.chunkCount(), incompatibilities))
-                      .thenCompose(done -> waitUntilAlarmsEnd(MAX_ALARM_POLL_COUNT));
+                      .thenCompose(
+                          done ->
+                              waitUntilAlarmsEnd(
+                                  loop.getMonotonicNanos() + ALARM_TIMEOUT.toNanos()));
               for (Sink sink : status.requireDeployment().topology().sinks()) {
                 result = result.thenCompose(done -> admin.waitUntilProcessed(sink.name(), timeout));
               }
@@ -155,17 +158,17 @@ public final class ReplacementClient {
             });
   }
 
-  /** Waits until the workers have applied a decision, or for {@code pollCount} polls. */
-  private CompletableFuture<Done> waitUntilAlarmsEnd(int pollCount) {
+  /** Waits until the workers have applied a decision, or until {@code deadlineNanos}. */
+  private CompletableFuture<Done> waitUntilAlarmsEnd(long deadlineNanos) {
     CompletableFuture<Done> delay = new CompletableFuture<>();
     loop.schedule(POLL_INTERVAL, () -> delay.complete(new Done()));
     return delay
         .thenCompose(done -> client.getAdminClient().getStatus())
         .thenCompose(
             status ->
-                status.alarms().isEmpty() || pollCount == 1
+                status.alarms().isEmpty() || loop.getMonotonicNanos() >= deadlineNanos
                     ? delay
-                    : waitUntilAlarmsEnd(pollCount - 1));
+                    : waitUntilAlarmsEnd(deadlineNanos));
   }
 
   private CompletableFuture<PipelineVersion> startReplacement(StartReplacement request) {

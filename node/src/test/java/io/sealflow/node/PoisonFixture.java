@@ -89,6 +89,7 @@ abstract class PoisonFixture {
   SealflowClient client;
   AdminClient admin;
   String pipelineTemplate = PIPELINE;
+  Class<?> componentClass = PoisonJars.Counter.class;
   int producerCount = 1;
   Map<String, String> options = Map.of();
   RuleVersion rules = RuleVersion.CURRENT;
@@ -116,7 +117,7 @@ abstract class PoisonFixture {
     String text = pipelineTemplate.formatted(producerCount, placement, placement.yaml);
     return Bundles.create(
         new PipelineFiles("pipeline.yaml", text, Map.of(), rules),
-        List.of(createJar(release)),
+        List.of(createJar(componentClass, release)),
         options);
   }
 
@@ -144,7 +145,7 @@ abstract class PoisonFixture {
   }
 
   String getFirstAlarmRecordId() {
-    return getAlarms().getFirst().replaceAll(".*skip-record (\\w+).*", "$1");
+    return getAlarms().getFirst().replaceAll(".*(?:skip-record|record id) (\\w+).*", "$1");
   }
 
   void skipRecord() {

@@ -179,12 +179,16 @@ final class PoisonJars {
 
   /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */
   static byte[] createJar(int release) {
-    ClassDesc counter = ClassDesc.of(Counter.class.getName());
+    return createJar(Counter.class, release);
+  }
+
+  static byte[] createJar(Class<?> superclass, int release) {
+    ClassDesc parent = ClassDesc.of(superclass.getName());
     Consumer<CodeBuilder> constructor =
         code ->
             code.aload(0)
                 .loadConstant(release)
-                .invokespecial(counter, INIT_NAME, MethodTypeDesc.of(CD_void, CD_int))
+                .invokespecial(parent, INIT_NAME, MethodTypeDesc.of(CD_void, CD_int))
                 .return_();
     ByteArrayOutputStream jar = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(jar)) {
@@ -198,7 +202,7 @@ final class PoisonJars {
                   ClassDesc.of("example.Subject"),
                   type ->
                       type.withFlags(ClassFile.ACC_PUBLIC)
-                          .withSuperclass(counter)
+                          .withSuperclass(parent)
                           .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, constructor)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

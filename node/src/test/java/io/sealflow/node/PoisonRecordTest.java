@@ -114,6 +114,30 @@ class PoisonRecordTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
   }
 
+  /** The rows before the two records end just after an entry of the output log. */
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void adjacentRecordsAfterStoredOutputCanBothBeSkipped(Placement placement) {
+    startProducer(placement, PoisonJars.BURST_RELEASE);
+    sendHour(0);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.concat(LongStream.range(-830, 0), LongStream.of(250, 251))
+        .forEach(id -> events.addRow(List.of(HOUR, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal(2 * HOUR));
+
+    for (int count = 0; count < 2; count++) {
+      simulation.runFor(Duration.ofSeconds(15));
+      assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("skip-record"));
+      skipRecord();
+    }
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id").size()).isEqualTo(8400);
+    assertThat(readColumn("errors", "code")).hasSize(2);
+  }
+
   /** The component is stateless, so all four records have the same identity. */
   @Test
   void skipInAnOrderedStageKeepsDeliveredEqualRecords() {

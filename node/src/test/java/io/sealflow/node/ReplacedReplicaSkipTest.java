@@ -2,8 +2,6 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ReplacementClient;
@@ -34,7 +32,9 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     List<SimulatedNode> workers = getWorkers();
     workers.subList(1, 3).forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(getAlarms()).hasSize(2).allMatch(alarm -> alarm.contains("skip-record"));
+    // Only a written log tells a replica what its predecessor has delivered.
+    String advice = placement == Placement.NONE ? "has processed it before" : "skip-record";
+    assertThat(getAlarms()).hasSize(2).allMatch(alarm -> alarm.contains(advice));
     if (isThirdReplicaDown) {
       workers.getFirst().crash();
       simulation.runFor(Duration.ofSeconds(10));
@@ -87,7 +87,7 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     workers.get(2).getDisk().restore(stoppedDisk);
     restartWithoutFirstWorker();
 
-    assumeSkipIsRefused("expected failure: a restored marker has outdated predecessor offsets");
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
   }
 
   @ParameterizedTest
@@ -107,7 +107,7 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     getWorkers().get(2).restart();
     simulation.runFor(Duration.ofSeconds(40));
 
-    assumeSkipIsRefused("expected failure: the empty log of a spare bounds the committed output");
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
   }
 
   private void restartWithoutFirstWorker() {
@@ -117,12 +117,6 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
         .filter(node -> !node.equals(voter))
         .forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(40));
-  }
-
-  private void assumeSkipIsRefused(String assumptionMessage) {
-    Throwable refusal = catchThrowable(this::skipRecord);
-    assumeTrue(refusal != null, assumptionMessage);
-    assertThat(refusal).hasMessageContaining("may have been delivered");
   }
 
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static io.sealflow.node.PoisonJars.ORDER_DEPENDENT_RELEASE;
 import static io.sealflow.node.PoisonJars.STATE_DEPENDENT_RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ProducerOptions;
@@ -132,7 +131,6 @@ class UnorderedSkipTest extends PoisonFixture {
   @EnumSource(names = {"FOLD", "KEYED_FOLD"})
   void uncountedSkipMovesToTheFailingRecordWithoutSpillSpace(Placement placement) {
     stopAtUncountedFailureWithSlowLinks(placement);
-    String skipCommand = "skip-record " + getFirstAlarmRecordId();
 
     await(admin.skipRecord(getFirstAlarmRecordId()));
     // The replay passes the first record before the shortage pauses it.
@@ -142,9 +140,6 @@ class UnorderedSkipTest extends PoisonFixture {
     getWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 40));
     simulation.runFor(Duration.ofSeconds(60));
 
-    assumeTrue(
-        getAlarms().stream().noneMatch(alarm -> alarm.contains(skipCommand)),
-        "expected failure: a checkpoint makes the skip of the earlier equal record final");
     assertCounts(placement, 600_001, 1);
   }
 
@@ -179,14 +174,8 @@ class UnorderedSkipTest extends PoisonFixture {
     simulation.runUntil(
         () ->
             worker.getDisk().getFileSizes().keySet().stream()
-                .anyMatch(name -> name.endsWith("poison-occurrences")),
+                .anyMatch(name -> name.endsWith("replica-failures")),
         Duration.ofSeconds(30));
-    worker
-        .getContext()
-        .disk()
-        .openDirectory("shards")
-        .openDirectory("stage-0-shard-0")
-        .delete("poison-occurrences");
     worker.crash();
   }
 
@@ -217,7 +206,6 @@ class UnorderedSkipTest extends PoisonFixture {
     assertSkipIsRefused(recordId);
   }
 
-  /** The third replica may not have voted for the record, and one stop permits no skip. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void deliveredRecordThatFailsAfterAPowerLossCannotBeSkipped(boolean hasTornWrites) {
@@ -225,10 +213,7 @@ class UnorderedSkipTest extends PoisonFixture {
     deliverRecordAndRestart(
         hasTornWrites ? SimulatedNode::losePower : SimulatedNode::loseUnsyncedData);
 
-    assertThat(getAlarms())
-        .hasSize(3)
-        .filteredOn(alarm -> alarm.contains("has processed it before"))
-        .hasSizeGreaterThanOrEqualTo(2);
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("has processed it before"));
     assertSkipIsRefused(recordId);
   }
 
@@ -296,11 +281,8 @@ class UnorderedSkipTest extends PoisonFixture {
 
   private void assertSkipIsRefused(String recordId) {
     List<String> alarms = getAlarms();
-    boolean isStopReported = alarms.stream().anyMatch(alarm -> alarm.contains("skip-record"));
-
     assertThatThrownBy(() -> await(admin.skipRecord(recordId)))
-        .hasMessageContaining(
-            isStopReported ? "only one replica has stopped" : "no shard has stopped")
+        .hasMessageContaining("may have been delivered")
         .hasMessageContaining(recordId);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(getAlarms()).containsAll(alarms);

@@ -1,7 +1,6 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -36,20 +35,29 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
       components:
         subject:
           type: custom
-          class: io.sealflow.node.WaitingPoisonRecordTest$QueryReader
+          class: example.Subject
           inputs: {events: events, queries: queries}
-          outputs: {out: {id: int64}}
+          outputs: {out: {id: int64, release: int64}}
           paths:
             - {from: events, to: out, label: CW, emits: false}
             - {from: queries, to: out, label: OR, gate: [hour]}
       sinks: [subject.out]
       """;
 
+  WaitingPoisonRecordTest() {
+    componentClass = QueryReader.class;
+  }
+
   /** Emits the id of each query, and fails on {@link #POISON_ID}. */
-  public static final class QueryReader implements Component {
+  public abstract static class QueryReader implements Component {
+    private final int release;
     private Input queries;
     private InputField id;
     private Output out;
+
+    protected QueryReader(int release) {
+      this.release = release;
+    }
 
     @Override
     public void configure(Configuration configuration) {
@@ -63,9 +71,10 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
       if (!row.getInput().equals(queries)) {
         return;
       }
-      if (row.getLong(id) == POISON_ID) {
+      if (row.getLong(id) == POISON_ID && release < PoisonJars.CORRECTED_RELEASE) {
         throw new OutOfMemoryError("Requested array size exceeds VM limit");
       }
+      out.setLong(out.getField("release"), release);
       out.setLong(out.getField("id"), row.getLong(id)).emit();
     }
   }
@@ -95,13 +104,22 @@ public class WaitingPoisonRecordTest extends PoisonFixture {
   @Test
   void queryIsSkippableAfterALongPartitionFromItsLog() {
     restartWithDelayedQueries(Duration.ofSeconds(60));
+
+    assertQueryIsSkippable();
+  }
+
+  /** The frontier of the committed output includes the query, so the old jar must leave it out. */
+  @Test
+  void correctedJarAnswersTheQueryAfterALongPartitionFromItsLog() {
+    restartWithDelayedQueries(Duration.ofSeconds(60));
     simulation.getNetwork().setFilter((_, _, _) -> true);
     simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(getAlarms()).hasSize(3);
-    assumeTrue(
-        getAlarms().stream().allMatch(alarm -> alarm.contains("skip-record")),
-        "expected failure: the replay timeout merges the frontiers of two runs");
+    replacePipeline(Placement.NONE, PoisonJars.CORRECTED_RELEASE);
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id")).containsExactlyInAnyOrder(1L, 2L, 3L, POISON_ID);
+    assertThat(readColumn("errors", "code")).isEmpty();
   }
 
   private void assertQueryIsSkippable() {

@@ -17,6 +17,7 @@ import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.FinishedShard;
+import io.sealflow.worker.poison.VoteRecovery;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class LocalShards {
   private final Feeds feeds;
   private final WorkerResources resources;
   private final Disk shardsDirectory;
+  private final StartedStages startedStages;
   private final Map<ShardId, ShardHost> hosts = new LinkedHashMap<>();
   private final Map<ShardId, FinishedShard> finishedShards = new LinkedHashMap<>();
   private final Map<ShardId, FinalCheckpoint> finalCheckpoints = new LinkedHashMap<>();
@@ -64,6 +66,7 @@ final class LocalShards {
     this.feeds = feeds;
     this.resources = resources;
     this.shardsDirectory = shardsDirectory;
+    startedStages = new StartedStages(shardsDirectory);
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
     trackRegistration();
@@ -76,7 +79,14 @@ final class LocalShards {
       updateExistingShards();
       NodeRecord record = metadata.getNode(node.node().id());
       isRegistered = record != null && record.incarnation() == node.incarnation();
+      if (isRegistered) {
+        startedStages.initializeCount(countPlacedStages());
+      }
     }
+  }
+
+  private int countPlacedStages() {
+    return existingShards.stream().mapToInt(id -> id.stage() + 1).max().orElse(0);
   }
 
   private void updateExistingShards() {
@@ -155,6 +165,9 @@ final class LocalShards {
       }
     }
     updateExistingShards();
+    if (isRegistered) {
+      startedStages.setCount(countPlacedStages());
+    }
     if (deletionTimer != null) {
       deletionTimer.cancel();
     }
@@ -170,9 +183,18 @@ final class LocalShards {
             createStore(id),
             old ->
                 finalCheckpoints.computeIfAbsent(old, _ -> openCheckpoint(old, createStore(old))),
-            isRegistered && !existingShards.contains(id));
+            findOrigin(id));
     hosts.put(id, host);
     host.start();
+  }
+
+  private VoteRecovery.Origin findOrigin(ShardId id) {
+    if (isRegistered && !existingShards.contains(id)) {
+      return VoteRecovery.Origin.NEW_SHARD;
+    }
+    return startedStages.containsStage(id.stage())
+        ? VoteRecovery.Origin.STARTED_STAGE
+        : VoteRecovery.Origin.MISSED_STAGE;
   }
 
   private void openFinishedShard(ShardId id, CheckpointStore store, long[] committedOffsets) {

@@ -8,6 +8,7 @@ import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
 import io.sealflow.worker.ShardState.Loading;
+import io.sealflow.worker.ShardState.Probing;
 import io.sealflow.worker.ShardState.Restoring;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
@@ -19,6 +20,10 @@ import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.Predecessors;
+import io.sealflow.worker.poison.PoisonRecords;
+import io.sealflow.worker.poison.Probe;
+import io.sealflow.worker.poison.ShardProgram;
+import io.sealflow.worker.poison.VoteRecovery;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
@@ -55,7 +60,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
-  private final PredecessorVotes predecessorVotes;
+  private final VoteRecovery.Origin origin;
   private ShardState state = new Loading();
   private ShardProgram program;
 
@@ -74,7 +79,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       CompiledPipeline pipeline,
       CheckpointStore store,
       Function<ShardId, FinalCheckpoint> finalCheckpoints,
-      boolean isNewShard) {
+      VoteRecovery.Origin origin) {
     this.store = store;
     this.finalCheckpoints = finalCheckpoints;
     this.resources = resources;
@@ -84,12 +89,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
-    predecessorVotes = new PredecessorVotes(context, isNewShard);
+    this.origin = origin;
     poisonRecords =
-        new PoisonRecords(context, store, resources.settings().callbackTimeout(), predecessorVotes);
-    report =
-        new ShardReport(
-            context, store, resources.dependencies(), task, this::getState, predecessorVotes);
+        new PoisonRecords(
+            context,
+            store,
+            resources.settings().callbackTimeout(),
+            resources.arrivalLogs().getElections()::openWriter);
+    report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }
 
@@ -100,6 +107,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
           cancelDownload();
           closeReplica();
           transfer.releaseFiles();
+          if (!ShardProgram.findCustomComponents(context, pipeline).isEmpty()) {
+            poisonRecords.recoverVotes(resources.computedLogs(), origin);
+          }
           poisonRecords.load();
           store.loadManifest(() -> runGuarded(this::startReplica));
         });
@@ -131,6 +141,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   void close() {
     isClosed = true;
     closeReplica();
+    poisonRecords.close();
   }
 
   ShardReport getReport() {
@@ -151,15 +162,18 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     return program.switchPoint() != null;
   }
 
+  @Override
+  public boolean awaitsPoisonRecord() {
+    return poisonRecords.hasFailedCallback();
+  }
+
   void onTick(long nodeCheckpointNanos) {
     boolean isDiskShort = !resources.journal().hasCredit();
     report.onTick();
-    predecessorVotes.updateEndOffsets(state.replica());
+
     transfer.onTick(isDiskShort || !resources.hasSpillSpace().getAsBoolean());
     task.setBackground(!transfer.isNeededForQuorum());
-    if (state instanceof Stopped stopped && stopped.isPoisoned() && transfer.isOvertaken()) {
-      startDownload("its peers have processed the record that stopped it");
-    }
+    advancePoisonHandling();
     if (canRetrySpill()) {
       LOGGER.info("{} restarts, because its disk has space", context.getDescription());
       start();
@@ -175,29 +189,35 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     replica.onTick();
     running
         .checkpointer()
-        .onTick(nodeCheckpointNanos, isDiskShort, updateCheckpointSuspension(replica, isDiskShort));
+        // A further jar needs a checkpoint before any output that this one fails to reproduce.
+        .onTick(
+            nodeCheckpointNanos, isDiskShort, replica.isRecomputing() && context.hasCorrection());
     CheckpointDownload download = transfer.updateDownload(running, task.isBacklogged());
     if (download != running.download()) {
       state = new Running(replica, running.checkpointer(), running.limit(), download);
     }
-    if (running.limit().onTick(transfer.isReplaySuspended())
-        || (!running.limit().awaitsCheckpoint() && poisonRecords.finishEqualRecordReplay())) {
+    if (running.limit().onTick(transfer.isReplaySuspended())) {
       start();
     }
     onReady();
   }
 
-  /** Returns whether scheduled checkpoints must wait. */
-  private boolean updateCheckpointSuspension(ShardReplica replica, boolean isDiskShort) {
-    // A further jar needs a checkpoint before any output that this one fails to reproduce.
-    boolean isReproducing = replica.isRecomputing() && context.hasCorrection();
-    // Credit and disk space may depend on a checkpoint.
-    boolean mayMoveSkip =
-        poisonRecords.updateCheckpointSuspension(replica)
-            && !isDiskShort
-            && resources.hasSpillSpace().getAsBoolean()
-            && !replica.isInputPaused();
-    return isReproducing || mayMoveSkip;
+  private void advancePoisonHandling() {
+    ShardReplica replica = state.replica();
+    if (replica != null && !(state instanceof Restoring)) {
+      poisonRecords.onTick(replica);
+    }
+    Frontier failedInput = poisonRecords.getFailedInput();
+    boolean isProbing = state instanceof Probing;
+    if (failedInput != null
+        && (isProbing || (state instanceof Stopped stopped && stopped.isPoisoned()))
+        && transfer.isOvertaken(failedInput)
+        && (poisonRecords.getProbe() != null || transfer.isOvertaken(report.getFrontier()))) {
+      startDownload("its peers have processed the record that stopped it");
+    } else if ((isProbing || poisonRecords.isFencing())
+        && ResumeOffsets.isExpired(context, getStartFrontier(), getStartPositions())) {
+      startDownload("it has fallen behind the retained input");
+    }
   }
 
   private boolean canRetrySpill() {
@@ -238,7 +258,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             .computedLogs()
             .discardUnverifiedEntries(
                 logs.get(index), committedOffsets[index], manifest.outputs().get(index));
-        if (hasVoidOutput) {
+        if (hasVoidOutput && !context.getPoisonDecisions().getLast().mayBeCommitted()) {
+          poisonRecords.onVotesLost();
           resources.journal().dropSuffix(logs.get(index), manifest.outputs().get(index).offset());
         }
       }
@@ -261,15 +282,22 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       case Inheriting inheriting -> inheritState(inheriting.predecessors());
       case Restoring restoring -> restoreSlice(restoring.restoration());
       case Running running -> processInput(running);
+      case Probing probing -> continueProbe(probing);
       case Loading _, Downloading _, Stopped _ -> false;
     };
   }
 
+  private boolean continueProbe(Probing probing) {
+    Probe.Status status = probing.probe().proceed(probing.replica());
+    if (status == Probe.Status.FINISHED) {
+      stopOrRestart(poisonRecords.finishProbe(probing.replica()));
+    }
+    return status == Probe.Status.RUNNING;
+  }
+
   private boolean processInput(Running running) {
     ShardReplica replica = running.replica();
-    if (replica.isAtBoundary()) {
-      poisonRecords.onBoundary();
-    }
+
     boolean hasWorked =
         (replica.isAtBoundary() && running.checkpointer().onBoundary())
             || replica.processInput()
@@ -280,7 +308,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (hasWorked && context.getStage().mode().isOrdered()) {
       storeAppliedCuts(replica);
     }
-    running.limit().recordProcessedInput();
+    replica.endOutputUnit();
+    running.limit().passSkipPoint();
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;
@@ -313,19 +342,27 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
     program = selected == null ? program : selected;
-    Frontier frontier = manifest == null ? context.getInitialFrontier() : manifest.frontier();
-    List<OutputPosition> positions = manifest == null ? getInitialPositions() : manifest.outputs();
+    Frontier frontier = getStartFrontier();
+    List<OutputPosition> positions = getStartPositions();
     report.setCommittedOffsets(positions.stream().mapToLong(OutputPosition::offset).toArray());
     if (hasVoidOutput) {
       startDownload("it may have processed the poison record of a later decision");
       transfer.deleteOwnCheckpoint();
     } else if (ResumeOffsets.isExpired(context, frontier, positions)) {
       startDownload("it has no checkpoint within the retained input");
-    } else if (manifest == null) {
-      startWithoutCheckpoint();
-    } else if (!manifest.fingerprint().equals(program.fingerprint())) {
+    } else if (manifest != null && !manifest.fingerprint().equals(program.fingerprint())) {
       store.installManifest(
           manifest.withFingerprint(program.fingerprint()), () -> runGuarded(this::startReplica));
+    } else {
+      poisonRecords.prepareRun(frontier, positions, () -> runGuarded(this::restoreState));
+    }
+    onReady();
+  }
+
+  private void restoreState() {
+    Manifest manifest = store.getManifest();
+    if (manifest == null) {
+      startWithoutCheckpoint();
     } else {
       resources.dependencies().monitorDependencies(manifest.dependencies());
       store.deleteUnusedFiles(List.of());
@@ -335,9 +372,19 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
                   context.node().loop(),
                   store,
                   manifest,
-                  () -> createReplica(frontier, positions)));
+                  () -> createReplica(manifest.frontier(), manifest.outputs())));
     }
     onReady();
+  }
+
+  private Frontier getStartFrontier() {
+    Manifest manifest = store.getManifest();
+    return manifest == null ? context.getInitialFrontier() : manifest.frontier();
+  }
+
+  private List<OutputPosition> getStartPositions() {
+    Manifest manifest = store.getManifest();
+    return manifest == null ? getInitialPositions() : manifest.outputs();
   }
 
   private void startWithoutCheckpoint() {
@@ -370,6 +417,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private ShardReplica createReplica(Frontier frontier, List<OutputPosition> positions) {
+    Probe probe = poisonRecords.getProbe();
     return new ShardReplica(
         context,
         resources,
@@ -377,18 +425,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         store.openSpillDirectory(),
         frontier,
         positions,
+        probe == null ? null : probe.getComparedEnds(positions),
         poisonRecords.createPolicy(program, () -> Objects.requireNonNull(state.replica())));
   }
 
-  /**
-   * The first failure restarts the replica, which frees whatever the callback has retained. The new
-   * run stops before the callback.
-   */
-  private void onPoisonRecord(PoisonRecordException failure) {
-    if (poisonRecords.recordFailure(failure, program, Objects.requireNonNull(state.replica()))) {
-      stopReplica(poisonRecords.describeMarker(), null, true);
+  private void stopOrRestart(boolean isAtPoisonRecord) {
+    if (isAtPoisonRecord) {
+      stopReplica(poisonRecords.describeStop(), null, true);
     } else {
-      LOGGER.warn("{}: {}", context.getDescription(), failure.getMessage());
       start();
     }
   }
@@ -408,6 +452,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startRunning(ShardReplica replica) {
+    Probe probe = poisonRecords.getProbe();
+    if (probe != null) {
+      state = new Probing(replica, probe);
+      probe.start(replica);
+      return;
+    }
     Checkpointer checkpointer =
         new Checkpointer(
             context,
@@ -447,6 +497,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private void closeReplica() {
     store.cancelOperations();
+    poisonRecords.endRun();
     ShardReplica replica = state.replica();
     if (replica != null) {
       report.setCommittedOffsets(replica.getCommittedOffsets());
@@ -482,7 +533,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       transfer.deleteOwnCheckpoint();
       return false;
     } catch (PoisonRecordException e) {
-      onPoisonRecord(e);
+      LOGGER.warn("{}: {}", context.getDescription(), e.getMessage());
+      stopOrRestart(poisonRecords.handleFailure(e, Objects.requireNonNull(state.replica())));
       return false;
     } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
       stopReplica(describeFailure(e), e, false);
@@ -512,11 +564,11 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             replica,
             alarm,
             isPoisoned,
-            cause == null ? poisonRecords.getStop(isPoisoned) : poisonRecords.getFailureStop());
+            cause == null ? poisonRecords::getStop : poisonRecords::getExceptionStop);
     // The engine may be on the call stack.
     if (replica != null) {
-      Runnable stopAction = isPoisoned ? replica::stopAtPoisonRecord : replica::stop;
-      context.node().loop().execute(() -> runGuarded(stopAction));
+
+      context.node().loop().execute(() -> runGuarded(replica::stop));
     }
   }
 }

@@ -2,7 +2,6 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
-import io.sealflow.protocol.control.ShardStatus.ComputedPrefix;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -18,9 +17,9 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
-import io.sealflow.worker.arrival.MissingRowScan;
 import io.sealflow.worker.arrival.OutputComparison;
 import io.sealflow.worker.arrival.OutputDifference;
+import io.sealflow.worker.arrival.ReadOnlyArrivalLog;
 import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.arrival.UnmatchedLogRows;
 import io.sealflow.worker.computed.SpilledEntries;
@@ -30,7 +29,10 @@ import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.input.StepRunner;
 import io.sealflow.worker.input.UnorderedDriver;
+import io.sealflow.worker.poison.ReplicaRun;
+import io.sealflow.worker.poison.ShardProgram;
 import io.sealflow.worker.sequencer.CycleCreditSender;
+import io.sealflow.worker.shard.DiscardingLog;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
@@ -45,12 +47,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
-final class ShardReplica implements BarrierParticipant.Target, OutputComparison.Replica {
+final class ShardReplica
+    implements BarrierParticipant.Target, OutputComparison.Replica, ReplicaRun {
   // When the disk has no space for spill files, buffered rows may exceed the memory budget by these
   // factors, so that the replica can still reach and apply the step that releases them.
   private static final double INPUT_MEMORY_FACTOR = 1.5;
@@ -72,7 +74,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
   private final List<UnmatchedLogRows> unmatchedLogRows = new ArrayList<>();
-  private final List<MissingRowScan> missingRowScans = new ArrayList<>();
+
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
   private final OutputComparison comparison;
@@ -85,6 +87,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
 
   /**
    * Creates a replica with empty state; {@link #readState} must follow unless it is at the start.
+   *
+   * @param comparedEnds see {@link Probe#getComparedEnds}
    */
   ShardReplica(
       ShardContext context,
@@ -93,6 +97,7 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
       Disk directory,
       Frontier start,
       List<OutputPosition> outputPositions,
+      @Nullable List<OutputPosition> comparedEnds,
       CallbackPolicy callbackPolicy) {
     this.context = context;
     memoryBudget = resources.memoryBudget();
@@ -105,7 +110,9 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
             ArrivalLogs.getMinUnmatchedRowLimit(maxPendingRows));
     this.directory = directory;
     hasSpillSpace = resources.hasSpillSpace();
-    holdsOutput = ProcessedInput.isNeeded(context, pipeline);
+    holdsOutput =
+        context.getStage().mode().hasWrittenOutputs()
+            && !ShardProgram.findCustomComponents(context, pipeline).isEmpty();
     deleteScratchFiles(directory);
     arrivalLogs = resources.arrivalLogs();
     engine =
@@ -115,50 +122,68 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
             new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
-    int windowBytes = resources.settings().getFeedWindowBytes(context);
-    driver =
-        switch (mode) {
-          case ARRIVAL, SEAL ->
-              new UnorderedDriver(
-                  context,
-                  engine,
-                  steps,
-                  start,
-                  windowBytes,
-                  memoryBudget,
-                  resources.hasSpillSpace(),
-                  this::getEmittedRowCount);
-          case ORDER ->
-              new CutDriver(
-                  context,
-                  engine,
-                  steps,
-                  start,
-                  windowBytes,
-                  resources.settings().orderBufferBytes());
-          case INHERITED_ORDER ->
-              new InheritedOrderDriver(context, engine, steps, start, windowBytes);
-        };
+    driver = createDriver(resources, start);
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
-      outputs.add(
-          mode.hasWrittenOutputs()
-              ? openArrivalLog(log, position)
-              : resources
-                  .computedLogs()
-                  .openLog(
-                      context, log, position, new SpilledEntries(directory, log, memoryBudget)));
+      if (comparedEnds != null) {
+        outputs.add(openReadOnlyLog(log, position, comparedEnds.get(outputs.size())));
+      } else if (mode.hasWrittenOutputs()) {
+        outputs.add(openArrivalLog(log, position));
+      } else {
+        outputs.add(
+            resources
+                .computedLogs()
+                .openLog(context, log, position, new SpilledEntries(directory, log, memoryBudget)));
+      }
     }
     comparison = arrivalLogs.openComparison(context, this);
+    if (comparedEnds != null) {
+      arrivalLogs.closeComparison(context.id());
+    }
     cycleCredits = new CycleCreditSender(context, driver, outputs);
   }
 
+  private InputDriver createDriver(WorkerResources resources, Frontier start) {
+    int windowBytes = resources.settings().getFeedWindowBytes(context);
+    return switch (context.getStage().mode()) {
+      case ARRIVAL, SEAL ->
+          new UnorderedDriver(
+              context,
+              engine,
+              steps,
+              start,
+              windowBytes,
+              memoryBudget,
+              resources.hasSpillSpace(),
+              this::getEmittedRowCount);
+      case ORDER ->
+          new CutDriver(
+              context, engine, steps, start, windowBytes, resources.settings().orderBufferBytes());
+      case INHERITED_ORDER -> new InheritedOrderDriver(context, engine, steps, start, windowBytes);
+    };
+  }
+
+  private UnmatchedLogRows createUnmatchedRows(LogId log) {
+    unmatchedLogRows.add(
+        new UnmatchedLogRows(directory, log.group().index(), unmatchedRowLimit, hasSpillSpace));
+    return unmatchedLogRows.getLast();
+  }
+
+  private OutputLog openReadOnlyLog(LogId log, OutputPosition position, OutputPosition end) {
+    return context.getStage().mode().hasWrittenOutputs()
+        ? new ReadOnlyArrivalLog(
+            context,
+            log,
+            position,
+            steps.getAppliedStep(),
+            end.offset(),
+            createUnmatchedRows(log),
+            new SpilledOutput(directory, log, hasSpillSpace))
+        : new DiscardingLog(position);
+  }
+
   private OutputLog openArrivalLog(LogId log, OutputPosition position) {
-    UnmatchedLogRows loggedRows =
-        new UnmatchedLogRows(directory, log.group().index(), unmatchedRowLimit, hasSpillSpace);
-    unmatchedLogRows.add(loggedRows);
-    OutputDifference difference = new OutputDifference(position, loggedRows);
-    missingRowScans.add(new MissingRowScan(context, log, difference));
+    OutputDifference difference = new OutputDifference(position, createUnmatchedRows(log));
     return arrivalLogs.openLog(
         context,
         log,
@@ -188,8 +213,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
         .forEach(directory::delete);
   }
 
-  /** Does a bounded amount of work; returns false if there was none that it could do. */
-  boolean processInput() {
+  @Override
+  public boolean processInput() {
     unmatchedLogRows.forEach(UnmatchedLogRows::throwIfCorrupt);
     boolean isAtBoundary = isAtBoundary();
     if (isAtBoundary) {
@@ -298,14 +323,15 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     return driver.processInput(limit);
   }
 
-  /** Holds the replica at {@code limit}, a frontier of an earlier run; null releases it. */
-  void setInputLimit(@Nullable Frontier limit) {
+  @Override
+  public void setInputLimit(@Nullable Frontier limit) {
     comparison.cancelTarget();
     inputLimit = limit;
     driver.setFeedLimits(limit);
   }
 
-  boolean isAtInputLimit() {
+  @Override
+  public boolean isAtInputLimit() {
     return inputLimit != null && isAtBoundary() && context.hasReached(getFrontier(), inputLimit);
   }
 
@@ -350,18 +376,22 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     return driver.isOutOfHeap();
   }
 
-  Frontier getCompletedFrontier() {
+  @Override
+  public Frontier getCompletedFrontier() {
     return driver.getCompletedFrontier();
   }
 
   /**
-   * See {@link OutputLog#pollHeldOutput}. A release within a chunk or step makes all its records
-   * count as processed, so it happens only if the rest lacks disk space.
+   * See {@link OutputLog#endUnit}. A unit that ends within a chunk or step has a frontier that
+   * includes all its records, so that happens only if the rest lacks disk space.
    */
-  List<Runnable> pollHeldOutput() {
-    return isAtBoundary() || isOutOfSpillSpace || matchesAnyOutput(output -> !hasReserve(output))
-        ? outputs.stream().flatMap(output -> Stream.ofNullable(output.pollHeldOutput())).toList()
-        : List.of();
+  void endOutputUnit() {
+    if (holdsOutput
+        && (isAtBoundary()
+            || isOutOfSpillSpace
+            || matchesAnyOutput(output -> !hasReserve(output)))) {
+      outputs.forEach(output -> output.endUnit(this::getStartedFrontier));
+    }
   }
 
   boolean hasPendingWork() {
@@ -408,7 +438,8 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     return inputLimit != null;
   }
 
-  boolean isRecomputing() {
+  @Override
+  public boolean isRecomputing() {
     return outputs.stream().anyMatch(OutputLog::isRecomputing);
   }
 
@@ -523,41 +554,26 @@ final class ShardReplica implements BarrierParticipant.Target, OutputComparison.
     }
   }
 
-  /** Stops, and starts the scans for {@link #getComputedPrefixes}. */
-  void stopAtPoisonRecord() {
-    if (!isStopped) {
-      stop();
-      missingRowScans.forEach(MissingRowScan::startScan);
-    }
+  @Override
+  public List<OutputLog> getOutputs() {
+    return outputs;
   }
 
-  List<ComputedPrefix> getComputedPrefixes(long[] predecessorOffsets) {
-    return context.getStage().mode().hasWrittenOutputs()
-        ? missingRowScans.stream().map(MissingRowScan::getPrefix).toList()
-        : IntStream.range(0, outputs.size())
-            .mapToObj(
-                index ->
-                    new ComputedPrefix(
-                        outputs.get(index).getPosition().offset(),
-                        new long[0],
-                        predecessorOffsets[index]))
-            .toList();
-  }
-
-  long[] getPeerStoredOffsets() {
-    return outputs.stream().mapToLong(OutputLog::getPeerStoredOffset).toArray();
+  @Override
+  public boolean isInStep() {
+    return steps.isRunning();
   }
 
   void close() {
     stop();
-    missingRowScans.forEach(MissingRowScan::close);
+
     outputs.forEach(OutputLog::close);
     unmatchedLogRows.forEach(UnmatchedLogRows::close);
   }
 
-  /** Returns the frontier that includes an unfinished chunk or step. */
-  Frontier getStartedFrontier() {
-    Frontier applied = getFrontier();
+  @Override
+  public Frontier getStartedFrontier() {
+    Frontier applied = driver.getStartedFrontier();
     return steps.isRunning()
         ? new Frontier(applied.feeds(), applied.cutOffset(), applied.step() + 1)
         : applied;

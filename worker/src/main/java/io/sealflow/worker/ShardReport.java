@@ -35,7 +35,7 @@ final class ShardReport {
   private final LogDependencies dependencies;
   private final ShardScheduler.Task task;
   private final Supplier<ShardState> states;
-  private final PredecessorVotes predecessorVotes;
+
   private int diskWaitTickCount;
   private int heapWaitTickCount;
   private boolean isOutOfStateMemory;
@@ -53,9 +53,7 @@ final class ShardReport {
       CheckpointStore store,
       LogDependencies dependencies,
       ShardScheduler.Task task,
-      Supplier<ShardState> states,
-      PredecessorVotes predecessorVotes) {
-    this.predecessorVotes = predecessorVotes;
+      Supplier<ShardState> states) {
     this.context = context;
     this.store = store;
     this.dependencies = dependencies;
@@ -159,16 +157,13 @@ final class ShardReport {
         getReportedCheckpoint(state.replica()),
         getRebuildProgress(state.replica()),
         task.getBusyNanos(),
-        state instanceof Stopped stopped ? stopped.stop() : null,
+        state instanceof Stopped stopped ? stopped.stop().get() : null,
         getAlarm(state),
         dependencies.findCuts(context),
         state instanceof Running running
             ? running.replica().getOutputPositions().stream()
                 .map(OutputPosition::getRecordEndOrDefault)
                 .toList()
-            : List.of(),
-        state instanceof Stopped stopped && stopped.isPoisoned() && stopped.replica() != null
-            ? stopped.replica().getComputedPrefixes(predecessorVotes.getEndOffsets())
             : List.of());
   }
 

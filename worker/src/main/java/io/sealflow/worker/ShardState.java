@@ -4,6 +4,8 @@ import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.handover.Predecessors;
+import io.sealflow.worker.poison.Probe;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * Loading     to Downloading  otherwise
  * Inheriting  to Restoring    the predecessors' checkpoints are on this node
  * Restoring   to Running      the state is in memory
+ * Restoring   to Probing      the state is in memory, and the run only examines a poison record
+ * Probing     to Loading      another run must follow
  * Running     to Running      a download starts or is cancelled beside the replay
  * Running     to Downloading  unread input has been truncated
  * Running     to Loading      the download has overtaken the replay
  * Downloading to Loading      the download is complete
  * any state   to Downloading  a local file is corrupt
  * any state   to Loading      a callback has exceeded its limits, or an operator has decided about it
- * Stopped     to Downloading  both peers have processed its poison record
+ * Probing or Stopped to Downloading  both peers have processed its poison record
  * any state   to Stopped      a failure that a restart would repeat
  * </pre>
  */
@@ -36,7 +40,7 @@ sealed interface ShardState {
     return null;
   }
 
-  /** The local checkpoint is being verified, or a downloaded one is being installed. */
+  /** A checkpoint is being verified or installed, or the outputs are being fenced. */
   record Loading() implements ShardState {}
 
   /** The replica cannot continue from its own checkpoint, and copies that of a peer. */
@@ -53,6 +57,9 @@ sealed interface ShardState {
     }
   }
 
+  /** The replica runs a {@link Probe}. */
+  record Probing(ShardReplica replica, Probe probe) implements ShardState {}
+
   /** The replica processes input. If it is far behind, it also downloads a peer's checkpoint. */
   record Running(
       ShardReplica replica,
@@ -65,9 +72,12 @@ sealed interface ShardState {
    * The replica has failed. It still serves its committed output.
    *
    * @param isPoisoned whether a callback has exceeded its limits, which may be the machine's fault
-   * @param stop null unless an operator's decision can resume it
+   * @param stop returns null unless an operator's decision can resume it
    */
   record Stopped(
-      @Nullable ShardReplica replica, String alarm, boolean isPoisoned, @Nullable PoisonStop stop)
+      @Nullable ShardReplica replica,
+      String alarm,
+      boolean isPoisoned,
+      Supplier<@Nullable PoisonStop> stop)
       implements ShardState {}
 }

@@ -11,6 +11,7 @@ import io.sealflow.worker.progress.InputPosition;
 import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
 import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import io.sealflow.worker.progress.ReplicaLag;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.ArrayDeque;
@@ -47,6 +48,11 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
 
     /** Returns whether the replica runs jars that a correction replaces at its switch point. */
     boolean awaitsSwitch();
+
+    /**
+     * Returns whether the replica is on its way to a stop, so that it has not passed the record.
+     */
+    boolean awaitsPoisonRecord();
 
     /** The store has the staged files of {@code manifest}. */
     void onDownloaded(Manifest manifest);
@@ -129,9 +135,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     return lag.isNeededForQuorum(getPosition());
   }
 
-  /** Returns whether both peers run and have a checkpoint beyond this replica's position. */
-  boolean isOvertaken() {
-    return lag.isOvertaken(getPosition());
+  /** Returns whether both peers run and have a checkpoint beyond {@code frontier}. */
+  boolean isOvertaken(Frontier frontier) {
+    return lag.isOvertaken(InputPosition.of(frontier));
   }
 
   /** Returns null unless the replica runs and can vote. */
@@ -145,7 +151,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     return new ReplicaProgress(
         context.id(),
         getPosition(),
-        manifest == null
+        manifest == null || owner.awaitsPoisonRecord()
             ? null
             : new CheckpointOffer(InputPosition.of(manifest.frontier()), manifest.getSizeBytes()),
         isCurrent(running.replica()),

@@ -70,7 +70,6 @@ final class ShardReporter {
         status.poisonStop(),
         status.alarm(),
         hasProgress ? status.cuts() : null,
-        hasProgress ? status.recordEnds() : List.of(),
-        status.computedPrefixes());
+        hasProgress ? status.recordEnds() : List.of());
   }
 }

@@ -127,7 +127,8 @@ public final class NodeRegistry {
             request.incarnation(),
             true,
             node != null && node.draining(),
-            request.maxHeapBytes()));
+            request.maxHeapBytes(),
+            request.previousIncarnation()));
     ReleasedOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
@@ -166,9 +167,7 @@ public final class NodeRegistry {
                 () ->
                     new ControlException(
                         Code.NOT_FOUND, "no node '" + request.node() + "' has registered"));
-    transaction.put(
-        new NodeRecord(
-            node.spec(), node.incarnation(), node.live(), request.draining(), node.maxHeapBytes()));
+    transaction.put(node.withState(node.live(), request.draining()));
     return new Done();
   }
 
@@ -187,9 +186,7 @@ public final class NodeRegistry {
           reportTick == null ? node.live() && tick <= 2L * timeout : tick - reportTick <= timeout;
       if (isLive != node.live()) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
-        transaction.put(
-            new NodeRecord(
-                node.spec(), node.incarnation(), isLive, node.draining(), node.maxHeapBytes()));
+        transaction.put(node.withState(isLive, node.draining()));
       }
     }
     if (!transaction.isEmpty()) {

@@ -12,7 +12,6 @@ import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.AdminRequests.SkipRecord;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
-import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
 import io.sealflow.protocol.id.PoisonRecord;
@@ -26,18 +25,16 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Commits an operator's decision about a poison record. Two replicas must have stopped before it,
- * which proves that none of its output can be committed. None is committed yet if the third has
- * stopped there too, or if those two have computed all committed output.
+ * so that no further output of it can be committed. Each has found out whether it has voted for
+ * any.
  */
 public final class PoisonRecordService {
   private final ClusterMetadata metadata;
@@ -60,117 +57,61 @@ public final class PoisonRecordService {
 
   private Done skipRecord(String id, Transaction transaction) {
     TopologyLookup.requireDeployment(metadata);
-    boolean isReported = false;
+    Set<SkipMode> reportedModes = EnumSet.noneOf(SkipMode.class);
     boolean isSkipped = false;
-    boolean isForbidden = false;
+    boolean wasSkipped = false;
     for (ShardPlacement placement : metadata.getActivePlacements()) {
       // The id has no component, so a skipped one can stop the shard again in another component.
-      isSkipped |=
+      wasSkipped |=
           getDecisions(placement).stream()
               .anyMatch(old -> old.correction() == null && old.record().getId().equals(id));
       Map<Integer, PoisonStop> stops = getStops(placement);
-      PoisonRecord record =
-          stops.values().stream()
-              .map(PoisonStop::record)
-              .filter(candidate -> candidate.getId().equals(id))
-              .findFirst()
-              .orElse(null);
-      isForbidden |=
-          stops.values().stream()
-              .anyMatch(
-                  stop -> stop.record().equals(record) && stop.skipMode() == SkipMode.FORBIDDEN);
-      List<Integer> nodes =
-          record == null ? List.of() : findNodesAtLastOccurrence(placement, record, stops);
-      isReported |= record != null;
-      if (record != null && nodes.size() >= QUORUM) {
-        requireComputedOutput(placement, nodes, id);
-        addDecision(
-            placement,
-            createSkip(placement, record, nodes, nodes.stream().map(stops::get).toList()),
-            transaction);
+      stops.values().removeIf(stop -> !stop.record().getId().equals(id));
+      stops.values().forEach(stop -> reportedModes.add(stop.skipMode()));
+      Decision skip =
+          new SkipPlanner(getStage(placement).mode(), placement.shard(), getDecisions(placement))
+              .createSkip(stops);
+      if (skip != null) {
+        addDecision(placement, skip, transaction);
         isSkipped = true;
       }
     }
     if (isSkipped) {
       return new Done();
     }
-    if (isForbidden) {
-      throw new ControlException(
-          Code.CONFLICT,
-          "the record '%s', or an equal one to which the skip would apply, may have been delivered. Deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
-              .formatted(id));
+    requireUndelivered(id, reportedModes);
+    if (wasSkipped) {
+      return new Done();
     }
-    throw isReported
+    throw reportedModes.isEmpty()
         ? new ControlException(
-            Code.CONFLICT,
-            "only one replica has stopped at the record '%s', so the others may have processed it. Deploy a corrected jar, or change the setting callback_timeout and restart the workers, which then try again"
+            Code.NOT_FOUND,
+            "no shard has stopped at a record '%s' that can be skipped; see the alarms in 'sealflow cluster status'"
                 .formatted(id))
         : new ControlException(
-            Code.NOT_FOUND,
-            ("no shard has stopped at a record '%s' that can be skipped; see the alarms in"
-                    + " 'sealflow cluster status'")
+            Code.CONFLICT,
+            "only one replica has stopped at the record '%s', so the others may have processed it. Deploy a corrected jar, or change the setting callback_timeout and restart the workers, which then try again"
                 .formatted(id));
   }
 
-  /**
-   * Replicas that take rows in the order of arrival may have stopped at different equal records. So
-   * the skip begins after all input that one of them has processed. If that includes the step for
-   * which the record has waited, it includes the record. Each replica then skips one equal record,
-   * which gives all of them the same multiset of output.
-   */
-  private Decision createSkip(
-      ShardPlacement placement, PoisonRecord record, List<Integer> nodes, List<PoisonStop> stops) {
-    InputPoint point =
-        stops.stream().map(PoisonStop::point).reduce(InputPoint::merge).orElseThrow();
-    Stage.Mode mode = getStage(placement).mode();
-    if (mode.isOrdered() || isInSealedStep(placement, record, stops)) {
-      return new Decision(record, nodes, null, point, false);
-    }
-    if (mode.emitsOnlyAtSteps()
-        || stops.stream().allMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT)) {
-      return new Decision(record, nodes, null);
-    }
-    // A record that stops the shard again lies before its own skip point.
-    boolean isSingleSkip =
-        getDecisions(placement).stream()
-                .anyMatch(old -> old.skipPoint() != null && old.record().equals(record))
-            || stops.stream()
-                .anyMatch(
-                    stop ->
-                        stop.skipMode() == SkipMode.FROM_STEP
-                            && stop.point().step() < point.step());
-    return new Decision(record, nodes, null, isSingleSkip ? null : point, isSingleSkip);
-  }
-
-  /** Returns whether all replicas in mode SEAL run the callback of {@code record} in one step. */
-  private boolean isInSealedStep(
-      ShardPlacement placement, PoisonRecord record, Collection<PoisonStop> stops) {
-    return getStage(placement).mode().emitsOnlyAtSteps()
-        && stops.stream()
-            .filter(stop -> stop.record().equals(record))
-            .noneMatch(stop -> stop.skipMode() == SkipMode.FROM_CHECKPOINT);
-  }
-
-  /** One of {@code stoppedNodes} may have replaced a replica that voted for the record's output. */
-  private void requireComputedOutput(
-      ShardPlacement placement, List<Integer> stoppedNodes, String id) {
-    List<ShardStatus> stopped =
-        reports.getReports(placement).stream()
-            .filter(report -> stoppedNodes.contains(report.nodeId()))
-            .map(ShardReports.Report::status)
-            .toList();
-    if (stoppedNodes.size() < placement.nodes().size()
-        && !CommittedOutputCheck.isOutputComputed(stopped, reports.getLastStatuses(placement))) {
+  private static void requireUndelivered(String id, Set<SkipMode> reportedModes) {
+    if (reportedModes.contains(SkipMode.FORBIDDEN)) {
       throw new ControlException(
           Code.CONFLICT,
-          "the record '%s' may have been delivered: the stopped replicas on the nodes %s have not reproduced all output that the shard may have committed. Start the third replica if it is down and retry when it has stopped at the record, deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
-              .formatted(id, stoppedNodes));
+          "the record '%s', or an equal one to which the skip would apply, may have been delivered. See the alarms in 'sealflow cluster status' for the other remedies"
+              .formatted(id));
+    }
+    if (reportedModes.contains(SkipMode.UNKNOWN)) {
+      throw new ControlException(
+          Code.CONFLICT,
+          "the record '%s' may have been delivered: a stopped replica has started after the record arrived, and may have lost its output. Start the third replica if it is down and retry when it has stopped at the record, deploy a corrected jar, or raise the setting callback_timeout or memory and restart the workers"
+              .formatted(id));
     }
   }
 
   /**
-   * The switch point includes what either stopped replica has processed. One of them has computed
-   * any committed output, so the new jars need to reproduce only that of an unfinished step or cut.
+   * The switch point includes the origin of all output for which a stopped replica has voted, and
+   * so of all committed output, except that of computed logs, which the new jars must reproduce.
    */
   private Done correctShards(CorrectShards request, Transaction transaction) {
     Deployment active = TopologyLookup.requireDeployment(metadata);
@@ -184,19 +125,41 @@ public final class PoisonRecordService {
         List<Integer> nodes = findStoppedNodes(placement, stop.record(), stops);
         if (nodes.size() >= QUORUM) {
           requireCompatibleJars(placement, request);
-          InputPoint switchPoint =
-              stops.entrySet().stream()
-                  .filter(entry -> nodes.contains(entry.getKey()))
-                  .map(entry -> entry.getValue().point())
-                  .reduce(stop.point(), InputPoint::merge);
-          Correction correction =
-              new Correction(request.fingerprint(), request.chunkCount(), switchPoint);
-          addDecision(placement, new Decision(stop.record(), nodes, correction), transaction);
+          addDecision(
+              placement,
+              createCorrection(
+                  placement,
+                  request,
+                  stop.record(),
+                  nodes,
+                  nodes.stream().map(stops::get).toList()),
+              transaction);
           break;
         }
       }
     }
     return new Done();
+  }
+
+  private Decision createCorrection(
+      ShardPlacement placement,
+      CorrectShards request,
+      PoisonRecord record,
+      List<Integer> nodes,
+      List<PoisonStop> stops) {
+    InputPoint switchPoint =
+        stops.stream().map(PoisonStop::point).reduce(InputPoint::merge).orElseThrow();
+    boolean mayBeCommitted =
+        stops.stream().filter(stop -> stop.record().equals(record) && stop.isSkippable()).count()
+            < QUORUM;
+    boolean isIncluded =
+        getStage(placement).mode().hasWrittenOutputs()
+            && !mayBeCommitted
+            && stops.stream()
+                .anyMatch(stop -> stop.record().equals(record) && stop.isIncludedIn(switchPoint));
+    Correction correction =
+        new Correction(request.fingerprint(), request.chunkCount(), switchPoint);
+    return new Decision(record, nodes, correction, null, isIncluded, null, mayBeCommitted);
   }
 
   private void requireCompatibleJars(ShardPlacement placement, CorrectShards request) {
@@ -244,33 +207,6 @@ public final class PoisonRecordService {
             && stops.values().stream().map(PoisonStop::record).distinct().count()
                 == placement.nodes().size();
     return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
-  }
-
-  /** The other replicas may have delivered an equal record of an earlier step, cut or entry. */
-  private List<Integer> findNodesAtLastOccurrence(
-      ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
-    boolean isInStep = isInSealedStep(placement, record, stops.values());
-    NavigableMap<Long, List<Integer>> nodesByCutOffset = new TreeMap<>();
-    stops.forEach(
-        (nodeId, stop) -> {
-          if (record.equals(stop.record())) {
-            long offset = isInStep ? stop.point().step() : getOrderOffset(placement, stop.point());
-            nodesByCutOffset.computeIfAbsent(offset, _ -> new ArrayList<>()).add(nodeId);
-          }
-        });
-    return nodesByCutOffset.lastEntry().getValue().stream()
-        .filter(
-            nodeId -> Objects.requireNonNull(stops.get(nodeId)).skipMode() != SkipMode.FORBIDDEN)
-        .toList();
-  }
-
-  private long getOrderOffset(ShardPlacement placement, InputPoint point) {
-    return getStage(placement).mode().readsOneLog()
-        ? point.feedOffsets().stream()
-            .flatMapToLong(offsets -> Arrays.stream(offsets).skip(placement.shard()))
-            .findFirst()
-            .orElse(0)
-        : point.cutOffset();
   }
 
   private static List<Integer> findNodesAtRecord(

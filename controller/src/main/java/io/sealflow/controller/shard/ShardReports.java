@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -151,15 +150,6 @@ public final class ShardReports {
       }
     }
     return current;
-  }
-
-  /** Returns the last status of each replica of a shard, including those that are down. */
-  List<ShardStatus> getLastStatuses(ShardPlacement placement) {
-    return placement.nodes().stream()
-        .map(nodeId -> reports.get(new ReplicaId(placement.stage(), placement.shard(), nodeId)))
-        .filter(Objects::nonNull)
-        .map(Report::status)
-        .toList();
   }
 
   /**

@@ -167,14 +167,17 @@ final class BufferedInput {
       preSortBuffer.acceptRows(shuffled);
       return;
     }
-    Batch rows = columns.selectRows(shuffled);
+    buffer.add(deliverClosedReads(columns.selectRows(shuffled)));
+  }
+
+  /** Delivers the rows of an unsealed reader whose wait is over, and returns the others. */
+  Batch deliverClosedReads(Batch rows) {
     if (first.input().handling() != Task.Handling.UNSEALED_READ) {
-      buffer.add(rows);
-      return;
+      return rows;
     }
     boolean[] closed = buffer.getRegion().findClosed(rows);
     getPort().deliver(Batches.select(rows, Batches.findRows(closed, true)));
-    buffer.add(Batches.select(rows, Batches.findRows(closed, false)));
+    return Batches.select(rows, Batches.findRows(closed, false));
   }
 
   /** Returns the work that must precede the release of what {@code sources} close. */

@@ -5,25 +5,32 @@ import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
+import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.custom.CallbackHashes;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.CallbackFilter;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Keeps the poison records of a fold for the corrected jar. A fold applies rows after they have
- * arrived, so its poison record may lie before the switch point.
+ * Keeps poison records that lie before the switch point for the corrected jar. A fold applies rows
+ * after they have arrived, and the point of an unordered shard merges the input of several runs.
  */
 final class DeferredRecords {
   private final Member member;
-  private final Set<Long> hashes;
+
+  /** A fold defers all records with these hashes, another input one for each element. */
+  private final List<Long> hashes;
+
   private final BitSet readColumns;
   private final List<String> fields;
   private final int[] inputColumns;
@@ -31,9 +38,9 @@ final class DeferredRecords {
   private final ClosingCondition condition;
   private final List<Batch> batches = new ArrayList<>();
 
-  DeferredRecords(Member member, Set<Long> hashes, BitSet readColumns) {
+  private DeferredRecords(Member member, List<Long> hashes, BitSet readColumns) {
     this.member = member;
-    this.hashes = hashes;
+    this.hashes = new ArrayList<>(hashes);
     this.readColumns = readColumns;
     fields = member.runner().getDeliveredFields(member.input());
     inputColumns = fields.stream().mapToInt(member.getSchema()::requireIndex).toArray();
@@ -42,13 +49,39 @@ final class DeferredRecords {
         ClosingCondition.of(member.input().waitTerms(), fields, List.of(member.getSchema()));
   }
 
+  /**
+   * Returns nothing if {@code filter} defers no record of {@code member}, or its rows are sorted.
+   */
+  static Optional<DeferredRecords> create(
+      Member member, CallbackFilter filter, OperatorFactory factory) {
+    List<PoisonRecord> records =
+        switch (member.input().handling()) {
+          case FOLD -> filter.getDeferredRecords();
+          case IMMEDIATE, UNSEALED_READ -> filter.getSingleDeferredRecords();
+          case SORT, READ -> List.of();
+        };
+    List<Long> hashes =
+        records.stream()
+            .filter(record -> record.component().equals(member.runner().getTask().getName()))
+            .map(PoisonRecord::getArgumentHash)
+            .toList();
+    return hashes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new DeferredRecords(member, hashes, factory.getReadColumns(member.input().index())));
+  }
+
+  private boolean isFold() {
+    return member.input().handling() == Task.Handling.FOLD;
+  }
+
   /** Keeps the poison records among {@code rows}, and returns the others. */
   Rows admitRows(Rows rows) {
     Rows read = rows.retainColumns(readColumns);
     boolean[] isDeferred = new boolean[rows.getRowCount()];
     for (int row = 0; row < isDeferred.length; row++) {
-      isDeferred[row] =
-          hashes.contains(CallbackHashes.hashRecord(member.input().index(), read, row));
+      Long hash = CallbackHashes.hashRecord(member.input().index(), read, row);
+      isDeferred[row] = isFold() ? hashes.contains(hash) : hashes.remove(hash);
     }
     int[] deferred = Batches.findRows(isDeferred, true);
     if (deferred.length > 0) {
@@ -59,6 +92,9 @@ final class DeferredRecords {
 
   /** Passes on the records that cannot wait, because {@code sources} close their partitions. */
   void releaseRows(Map<String, SealMap> sources, Consumer<Rows> consumer) {
+    if (!isFold()) {
+      return;
+    }
     ClosedRegion region = condition.resolve(sources);
     batches.replaceAll(
         batch -> {

@@ -172,7 +172,10 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
                 if (section.isApplied()) {
                   input.retractRows(rows);
                 }
-                input.restoreRows(origin.convertRows.apply(rows));
+                Batch converted = origin.convertRows.apply(rows);
+                // A record that was kept for a corrected jar waits for no seal.
+                input.restoreRows(
+                    origin.isOwnShard() ? input.deliverClosedReads(converted) : converted);
               })
           .ifPresent(targets::add);
     }

@@ -341,7 +341,8 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public SlicedIo readSnapshot(DataInput input) throws IOException {
-    return reportDuring(snapshots.readSnapshot(input, olderSnapshots));
+    return reportDuring(snapshots.readSnapshot(input, olderSnapshots))
+        .andThen(() -> SlicedIo.of(outputs::flush));
   }
 
   @Override

@@ -17,7 +17,6 @@ import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.custom.CustomOperator;
-import io.sealflow.operators.custom.EqualRecordCounts;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
@@ -26,9 +25,10 @@ import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.RecordedOrder;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.CallbackFilter;
+import io.sealflow.protocol.engine.EqualRecordCounts;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Stage;
 import java.util.Collection;
@@ -149,22 +149,13 @@ final class TaskRunner {
                 .map(NamedTable::table)
                 .toList();
     addPostponedFolds(context);
-    addDeferredRecords(context.callbackPolicy().deferredRecords());
+    addDeferredRecords(context.callbackPolicy().filter());
   }
 
-  private void addDeferredRecords(List<PoisonRecord> records) {
-    Set<Long> hashes =
-        records.stream()
-            .filter(record -> record.component().equals(task.getName()))
-            .map(PoisonRecord::hash)
-            .collect(Collectors.toSet());
+  private void addDeferredRecords(CallbackFilter filter) {
     for (Task.Input input : task.inputs()) {
-      if (input.handling() == Task.Handling.FOLD && !hashes.isEmpty()) {
-        deferredRecords.put(
-            input.index(),
-            new DeferredRecords(
-                new Member(this, input), hashes, factory.getReadColumns(input.index())));
-      }
+      DeferredRecords.create(new Member(this, input), filter, factory)
+          .ifPresent(deferred -> deferredRecords.put(input.index(), deferred));
     }
   }
 

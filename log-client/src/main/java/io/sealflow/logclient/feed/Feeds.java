@@ -40,8 +40,9 @@ public interface Feeds {
       Consumer<FeedChunk> listener);
 
   /**
-   * Passes the ends of the logs of an output to {@code onEnds}, by log index, once two replicas of
-   * each have reported them. That happens only while the output's pipeline version is active.
+   * Passes the ends of the logs of an output, or of cuts, to {@code onEnds}, by log index, once two
+   * replicas of each have reported them. That happens only while the output's pipeline version is
+   * active.
    *
    * @return cancels the query
    */

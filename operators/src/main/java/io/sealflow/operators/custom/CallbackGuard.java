@@ -6,32 +6,34 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
+import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.protocol.engine.Callback;
+import io.sealflow.protocol.engine.CallbackFilter;
 import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.EqualRecordCounts;
 import io.sealflow.protocol.engine.PoisonRecordException;
-import io.sealflow.protocol.engine.RecordOccurrence;
 import io.sealflow.protocol.id.PoisonRecord;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link CallbackPolicy} to the callbacks of one custom operator. */
 final class CallbackGuard implements GuardedCode {
   private static final int MAX_DESCRIPTION_LENGTH = 1000;
 
-  private record CapturedCallback(
-      CallbackPolicy getPolicy,
-      PoisonRecord describeCallback,
-      @Nullable RecordOccurrence occurrence,
-      boolean isValueIdentified)
+  private record CapturedCallback(CallbackPolicy getPolicy, Callback callback)
       implements GuardedCode {
     @Override
+    public PoisonRecord describeCallback() {
+      return callback.record();
+    }
+
+    @Override
     public PoisonRecordException createFailure(String reason) {
-      return new PoisonRecordException(describeCallback, occurrence, isValueIdentified, reason);
+      return new PoisonRecordException(callback, reason);
     }
   }
 
@@ -41,7 +43,7 @@ final class CallbackGuard implements GuardedCode {
   private final Invocation invocation;
   private final RuleVersion rules;
 
-  /** The sorted hashes of the component's skipped and known records. */
+  /** The sorted hashes of the component's records that the filter lists. */
   private final long[] listedHashes;
 
   private final long[] listedPrefixes;
@@ -54,7 +56,10 @@ final class CallbackGuard implements GuardedCode {
 
   private final Map<Long, EqualRecordCounts> countsByHash = new TreeMap<>();
 
+  private final Runnable flushOutputs;
+  private final boolean isDryRun;
   private CallbackMonitor monitor = CallbackMonitor.getCurrent();
+  private boolean hasStopped;
 
   CallbackGuard(
       CallbackPolicy policy,
@@ -62,7 +67,9 @@ final class CallbackGuard implements GuardedCode {
       Schema keySchema,
       Invocation invocation,
       RuleVersion rules,
-      @Nullable LongSupplier stateHash) {
+      @Nullable LongSupplier stateHash,
+      Runnable flushOutputs) {
+    this.flushOutputs = flushOutputs;
     this.stateHash = stateHash;
     this.rules = rules;
     this.policy = policy;
@@ -75,12 +82,9 @@ final class CallbackGuard implements GuardedCode {
           .getWriters()
           .forEach(input -> hasUnorderedWrites[signature.inputs().indexOf(input)] = true);
     }
+    isDryRun = policy.filter().isDryRun();
     listedHashes =
-        Stream.of(
-                policy.skippedRecords().stream(),
-                Stream.ofNullable(policy.knownRecord()),
-                policy.occurrences().stream().map(RecordOccurrence::record))
-            .flatMap(records -> records)
+        policy.filter().getListedRecords().stream()
             .filter(record -> record.component().equals(signature.name()))
             .mapToLong(PoisonRecord::hash)
             .sorted()
@@ -94,15 +98,15 @@ final class CallbackGuard implements GuardedCode {
    * @throws PoisonRecordException if it is known to exceed the limits
    */
   boolean beginCallback() {
-    if (isValueIdentified()) {
-      policy.onValueIdentifiedRecord().run();
-    }
     if (listedHashes.length > 0
         && Arrays.binarySearch(
                 listedPrefixes, CallbackHashes.getPrefix(CallbackHashes.hashArguments(invocation)))
             >= 0
         && Arrays.binarySearch(listedHashes, computeHash()) >= 0
         && trySkipCallback()) {
+      return false;
+    }
+    if (isDryRun) {
       return false;
     }
     if (!monitor.isCurrent()) {
@@ -112,59 +116,40 @@ final class CallbackGuard implements GuardedCode {
     return true;
   }
 
-  /**
-   * Replicas that apply writes in different orders cannot agree on one of several equal records.
-   * The result depends only on their number, so each decision skips one, which the replica selects.
-   */
   private boolean trySkipCallback() {
-    long hash = computeHash();
-    EqualRecordCounts counts = countsByHash.getOrDefault(hash, EqualRecordCounts.ZERO);
-    long selectedCount =
-        policy.occurrences().stream()
-            .filter(
-                each ->
-                    matchesRecord(each.record(), hash) && each.skipCount() == counts.skipCount())
-            .mapToLong(RecordOccurrence::callbackCount)
-            .findFirst()
-            .orElse(counts.callbackCount());
-    int skipLimit = getSkipLimit(hash);
-    boolean isSkipped = skipLimit > counts.skipCount() && counts.callbackCount() >= selectedCount;
-    PoisonRecord known = policy.knownRecord();
-    if (!isSkipped
-        && counts.callbackCount() == selectedCount
-        && known != null
-        && policy.isKnownRecordDue().getAsBoolean()
-        && known.equals(describeCallback())) {
-      throw new PoisonRecordException(
-          known, null, isValueIdentified(), "has exceeded its limits before");
+    Callback callback = createCallback(0);
+    CallbackFilter.Action action = policy.filter().selectAction(callback);
+    if (action == CallbackFilter.Action.STOP) {
+      hasStopped = true;
+      // Runs buffer different rows. The flush makes the output at the stop the same in all of them.
+      flushOutputs.run();
+      throw new PoisonRecordException(callback, "has exceeded its limits before");
     }
-    if (isUnorderedWrite() || (isSkipped && skipLimit != CallbackPolicy.ALL_RECORDS)) {
-      countsByHash.put(hash, counts.addRecord(isSkipped));
-    }
+    boolean isSkipped = action == CallbackFilter.Action.SKIP;
+    countsByHash.put(callback.record().hash(), callback.counts().addRecord(isSkipped));
     return isSkipped;
   }
 
-  private int getSkipLimit(long hash) {
-    List<PoisonRecord> skipped =
-        policy.skippedRecords().stream().filter(record -> matchesRecord(record, hash)).toList();
-    return skipped.isEmpty() || isUnorderedWrite()
-        ? skipped.size()
-        : policy.skipLimit().applyAsInt(skipped.getFirst());
+  /** Returns the error of a callback that has not begun, or null in a dry run. */
+  @Nullable ErrorCode getSkipError() {
+    return isDryRun ? null : ErrorCode.POISON_RECORD;
   }
 
-  private boolean matchesRecord(PoisonRecord record, long hash) {
-    return record.hash() == hash && record.component().equals(signature.name());
+  /** Returns whether the filter has stopped the engine, so that no callback is unfinished. */
+  boolean hasStopped() {
+    return hasStopped;
   }
 
-  /** Returns that of the callback that has begun last, or null unless it is an unordered write. */
-  private @Nullable RecordOccurrence findOccurrence(PoisonRecord record) {
-    if (!isUnorderedWrite()) {
-      return null;
-    }
+  /** {@code begunCount} is 1 if {@link #countsByHash} includes the invocation, and otherwise 0. */
+  private Callback createCallback(int begunCount) {
+    PoisonRecord record = describeCallback();
     EqualRecordCounts counts = countsByHash.get(record.hash());
-    return counts == null || Arrays.binarySearch(listedHashes, record.hash()) < 0
-        ? RecordOccurrence.ofUncounted(record)
-        : new RecordOccurrence(record, counts.skipCount(), counts.callbackCount() - 1);
+    return new Callback(
+        record,
+        getKind(),
+        counts == null || Arrays.binarySearch(listedHashes, record.hash()) < 0
+            ? EqualRecordCounts.ZERO
+            : new EqualRecordCounts(counts.skipCount(), counts.callbackCount() - begunCount));
   }
 
   @Override
@@ -174,19 +159,16 @@ final class CallbackGuard implements GuardedCode {
 
   /** Returns the identity of the invocation's callback, which later invocations do not change. */
   GuardedCode captureCallback() {
-    PoisonRecord record = describeCallback();
-    return new CapturedCallback(policy, record, findOccurrence(record), isValueIdentified());
+    return new CapturedCallback(policy, createCallback(1));
   }
 
-  private boolean isUnorderedWrite() {
-    return invocation.callback == Invocation.Callback.RECORD
-        && hasUnorderedWrites[invocation.input];
-  }
-
-  private boolean isValueIdentified() {
-    return rules.isAtLeast(RuleVersion.V3)
-        && invocation.callback == Invocation.Callback.RECORD
-        && !hasUnorderedWrites[invocation.input];
+  private Callback.Kind getKind() {
+    if (!rules.isAtLeast(RuleVersion.V3) || invocation.callback != Invocation.Callback.RECORD) {
+      return Callback.Kind.OTHER;
+    }
+    return hasUnorderedWrites[invocation.input]
+        ? Callback.Kind.UNORDERED_WRITE
+        : Callback.Kind.RECORD;
   }
 
   Map<Long, EqualRecordCounts> getEqualRecordCounts() {
@@ -242,7 +224,9 @@ final class CallbackGuard implements GuardedCode {
           description.substring(0, description.offsetByCodePoints(0, MAX_DESCRIPTION_LENGTH))
               + "...";
     }
-    return new PoisonRecord(signature.name(), computeHash(), description);
+    long hash = computeHash();
+    return new PoisonRecord(
+        signature.name(), hash, description, hash ^ CallbackHashes.hashArguments(invocation));
   }
 
   private String formatRow(Schema schema) {

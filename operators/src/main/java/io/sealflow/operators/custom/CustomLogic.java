@@ -24,6 +24,8 @@ import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.EqualRecordCounts;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +102,8 @@ final class CustomLogic implements OperatorLogic {
             context.getGate().getSchema(),
             invocation,
             binding.getRules(),
-            digest == null ? null : this::hashState);
+            digest == null ? null : this::hashState,
+            () -> flushOutputs(invocation.callback == Invocation.Callback.CLOSE));
     boolean hasFinalPath = signature.paths().stream().anyMatch(ComponentPath::isFinal);
     binding.layout.setPresenceFlag(hasState);
     SharedTable sharedTable = context.getOptions().sharedTable();
@@ -168,16 +171,11 @@ final class CustomLogic implements OperatorLogic {
     if (time.isEnabled()) {
       processTimedRows(rows, slots);
     } else {
-      Failures failures = new Failures(rows.getRowCount());
-      boolean isWritable = isWriter[input];
       invocation.callback = Invocation.Callback.RECORD;
-      for (int row = 0; row < slots.getCount(); row++) {
-        invocation.row = row;
-
-        state.bindRow(row, isWritable);
-        failures.add(row, invokeCallback());
-      }
-      context.reportFailures(input, rows, failures);
+      invokeCallbacks(
+          slots.getCount(),
+          isWriter[input],
+          failures -> context.reportFailures(input, rows, failures));
     }
     removeEmptyPartitions(slots);
     flushOutputs(false);
@@ -381,15 +379,26 @@ final class CustomLogic implements OperatorLogic {
     invocation.callback = Invocation.Callback.CLOSE;
     state.bindSlots(slots);
     state.prefetchState();
-    Failures failures = new Failures(keys.rowCount());
-    for (int row = 0; row < keys.rowCount(); row++) {
-      invocation.row = row;
-
-      state.bindRow(row, true);
-      failures.add(row, invokeCallback());
-    }
-    context.reportPartitionFailures(keys, failures);
+    invokeCallbacks(
+        keys.rowCount(), true, failures -> context.reportPartitionFailures(keys, failures));
     flushOutputs(true);
+  }
+
+  private void invokeCallbacks(int rowCount, boolean isWritable, Consumer<Failures> reporter) {
+    Failures failures = new Failures(rowCount);
+    try {
+      for (int row = 0; row < rowCount; row++) {
+        invocation.row = row;
+        state.bindRow(row, isWritable);
+        failures.add(row, invokeCallback());
+      }
+    } catch (PoisonRecordException exception) {
+      if (guard.hasStopped()) {
+        reporter.accept(failures);
+      }
+      throw exception;
+    }
+    reporter.accept(failures);
   }
 
   /** Returns the error of the callback, or null if it succeeded. */
@@ -400,7 +409,7 @@ final class CustomLogic implements OperatorLogic {
     }
     if (!guard.beginCallback()) {
       state.rollBackChanges();
-      return ErrorCode.POISON_RECORD;
+      return guard.getSkipError();
     }
     try {
       callComponent();

@@ -2,6 +2,7 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.protocol.engine.EqualRecordCounts;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;

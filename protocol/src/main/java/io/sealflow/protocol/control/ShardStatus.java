@@ -7,9 +7,7 @@ import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
-import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param cuts in an ordered mode, cuts that include those from which {@code outputs} derive
  * @param recordEnds for each of {@code outputs}, that of a prefix which includes the committed
  *     entries; empty if unknown
- * @param computedPrefixes for each of {@code outputs} if it has stopped at a poison record;
- *     otherwise empty
  */
 public record ShardStatus(
     int stage,
@@ -49,8 +45,7 @@ public record ShardStatus(
     @Nullable PoisonStop poisonStop,
     @Nullable String alarm,
     @Nullable LogDependency cuts,
-    List<RecordEnd> recordEnds,
-    List<ComputedPrefix> computedPrefixes) {
+    List<RecordEnd> recordEnds) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -79,7 +74,6 @@ public record ShardStatus(
         poisonStop,
         alarm,
         null,
-        List.of(),
         List.of());
   }
 
@@ -87,16 +81,28 @@ public record ShardStatus(
    * Where a replica has stopped.
    *
    * @param decisionCount the shard's decisions that it knows
-   * @param point the input that it has processed
+   * @param point input that includes the origin of all output for which the replica has voted. In a
+   *     stage with computed logs, the start of the record's step, cut or entry
+   * @param countPoint for an unordered write, input that includes the record
    */
   public record PoisonStop(
       PoisonRecord record,
       int decisionCount,
       InputPoint point,
-      @SinceRevision(3) SkipMode skipMode) {
-    /** Selects the mode of the earlier releases if {@code skipMode} is absent. */
-    public PoisonStop {
-      skipMode = Objects.requireNonNullElse(skipMode, SkipMode.FROM_CHECKPOINT);
+      SkipMode skipMode,
+      @Nullable InputPoint countPoint) {
+    public PoisonStop(PoisonRecord record, int decisionCount, InputPoint point, SkipMode skipMode) {
+      this(record, decisionCount, point, skipMode, null);
+    }
+
+    /** In mode ARRIVAL, returns whether a run to {@code later} is known to run the callback. */
+    public boolean isIncludedIn(InputPoint later) {
+      return skipMode == SkipMode.ONE_RECORD
+          || (skipMode == SkipMode.FROM_STEP && point.step() < later.step());
+    }
+
+    public boolean isSkippable() {
+      return skipMode != SkipMode.FORBIDDEN && skipMode != SkipMode.UNKNOWN;
     }
   }
 
@@ -104,23 +110,17 @@ public record ShardStatus(
   public enum SkipMode {
     /** Nowhere, because it would change output for which the replica may have voted. */
     FORBIDDEN,
+    /** Nowhere yet, because the replica may have lost votes for the output of the record. */
+    UNKNOWN,
     /** At each replica's checkpoint. */
     FROM_CHECKPOINT,
     /** At one input point for all replicas. The callback ran when the record arrived. */
     FROM_POINT,
     /** As {@link #FROM_POINT}, but the record had waited, and its callback ran in the next step. */
-    FROM_STEP
+    FROM_STEP,
+    /** At one of the equal records. The point includes the record, but no output stems from it. */
+    ONE_RECORD
   }
-
-  /**
-   * A stopped replica has computed the entries of an output log below {@code endOffset}, except for
-   * the rows with {@code missingRowHashes}.
-   *
-   * @param committedOffset for a written log, the end of the entries that it has read since its
-   *     stop. For a computed log, the end of the entries that may have been committed without a
-   *     vote that it has stored; {@link Long#MAX_VALUE} while that is unknown
-   */
-  public record ComputedPrefix(long endOffset, long[] missingRowHashes, long committedOffset) {}
 
   /** Entries and steps that a replica has processed. */
   public record Progress(List<GroupOffsets> inputs, long appliedStep) {}

@@ -1,7 +1,6 @@
 package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.id.PoisonRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A callback of a custom component has exceeded its time or memory. That depends on the machine as
@@ -10,40 +9,25 @@ import org.jspecify.annotations.Nullable;
 public final class PoisonRecordException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final transient PoisonRecord record;
-  private final transient @Nullable RecordOccurrence occurrence;
-  private final boolean isValueIdentified;
+  private final transient Callback callback;
 
   /** Creates an exception; {@code reason} is a predicate, such as "ran for more than 5 s". */
   public PoisonRecordException(PoisonRecord record, String reason) {
-    this(record, null, false, reason);
+    this(new Callback(record, Callback.Kind.OTHER, EqualRecordCounts.ZERO), reason);
   }
 
-  public PoisonRecordException(
-      PoisonRecord record,
-      @Nullable RecordOccurrence occurrence,
-      boolean isValueIdentified,
-      String reason) {
-    super("component '%s' %s in %s".formatted(record.component(), reason, record.description()));
-    this.record = record;
-    this.occurrence = occurrence;
-    this.isValueIdentified = isValueIdentified;
+  public PoisonRecordException(Callback callback, String reason) {
+    super(
+        "component '%s' %s in %s"
+            .formatted(callback.record().component(), reason, callback.record().description()));
+    this.callback = callback;
   }
 
-  /**
-   * Returns whether the callback is that of a record which only its values and state identify, so
-   * that a skip also matches equal ones. It is false before the rules V3.
-   */
-  public boolean isValueIdentified() {
-    return isValueIdentified;
-  }
-
-  /** Returns null unless the callback of an unordered write has run. */
-  public @Nullable RecordOccurrence getOccurrence() {
-    return occurrence;
+  public Callback getCallback() {
+    return callback;
   }
 
   public PoisonRecord getRecord() {
-    return record;
+    return callback.record();
   }
 }

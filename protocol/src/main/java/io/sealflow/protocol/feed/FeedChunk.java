@@ -54,6 +54,8 @@ public record FeedChunk(
       return 16 + events.batch().length;
     } else if (entry instanceof LogEntry.Rows rows) {
       return 16 + rows.batch().length;
+    } else if (entry instanceof LogEntry.InputFrontier frontier) {
+      return 16 + 8 * frontier.getOffsetCount();
     } else if (entry instanceof LogEntry.Cut cut) {
       return 16
           + 16 * cut.dependencies().size()

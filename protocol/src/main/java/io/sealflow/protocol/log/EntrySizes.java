@@ -23,6 +23,9 @@ public final class EntrySizes {
     if (entry instanceof LogEntry.Digests digests) {
       return FIXED_BYTES + 16L * digests.points().size();
     }
+    if (entry instanceof LogEntry.InputFrontier frontier) {
+      return FIXED_BYTES + 4L * frontier.getOffsetCount();
+    }
     if (entry instanceof LogEntry.Cut cut) {
       return FIXED_BYTES
           + 8L * cut.dependencies().size()

@@ -15,7 +15,8 @@ public sealed interface LogEntry
         LogEntry.Digests,
         LogEntry.Events,
         LogEntry.Acknowledged,
-        LogEntry.Cut {
+        LogEntry.Cut,
+        LogEntry.InputFrontier {
   /**
    * A producer's events with sequence numbers up to {@code lastSequence}.
    *
@@ -61,6 +62,18 @@ public sealed interface LogEntry
 
   /** An encoded batch of a stage's output. */
   record Rows(byte[] batch) implements LogEntry {}
+
+  /**
+   * Input of a shard in mode ARRIVAL that suffices to produce the entries from here to the next
+   * frontier. Only stages with a custom component append it.
+   *
+   * @param feedOffsets for each feed of the stage, the next offset in each log
+   */
+  record InputFrontier(List<long[]> feedOffsets, long step) implements LogEntry {
+    public int getOffsetCount() {
+      return feedOffsets.stream().mapToInt(offsets -> offsets.length).sum();
+    }
+  }
 
   /** All output of the seal steps up to {@code step} precedes this entry. */
   record StepComplete(long step) implements LogEntry {}

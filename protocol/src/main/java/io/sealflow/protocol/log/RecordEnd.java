@@ -4,7 +4,7 @@ import io.sealflow.protocol.wire.Checksums;
 import java.util.Comparator;
 
 /**
- * Where the records of a prefix of an output log end. Only step markers follow in that prefix.
+ * Where the records of a prefix of an output log end. Only markers and frontiers follow in it.
  *
  * @param offset the offset after the last entry that may have rows
  * @param checksum the {@link #computeChecksum checksum} of that entry, or 0 if it is unknown
@@ -28,7 +28,7 @@ public record RecordEnd(long offset, long checksum) {
 
   /** Returns the value after {@code entry} has extended the prefix at {@code entryOffset}. */
   public RecordEnd addEntry(long entryOffset, LogEntry entry) {
-    return entry instanceof LogEntry.StepComplete
+    return entry instanceof LogEntry.StepComplete || entry instanceof LogEntry.InputFrontier
         ? this
         : new RecordEnd(entryOffset + 1, computeChecksum(entry));
   }

@@ -3,6 +3,7 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.wire.SinceRevision;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,17 +19,22 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
    *     processed it, so its earlier checkpoints are void.
    * @param correction null if the record goes to the sink {@code errors} without a callback
    * @param skipPoint if not null, the skip applies only to the input after this point
-   * @param isSingleSkip whether the skip applies to only one of several equal records
+   * @param isSingleRecord whether one of several equal records is skipped, or is left to the
+   *     corrected jars although it precedes their switch point
+   * @param countPoint for the skip of a single record, input that includes it
+   * @param mayBeCommitted whether the record may have committed output, which no replica discards
    */
   public record Decision(
       PoisonRecord record,
       List<Integer> stoppedNodes,
       @Nullable Correction correction,
       @SinceRevision(3) @Nullable InputPoint skipPoint,
-      @SinceRevision(3) boolean isSingleSkip) {
+      @SinceRevision(3) boolean isSingleRecord,
+      @SinceRevision(4) @Nullable InputPoint countPoint,
+      @SinceRevision(4) boolean mayBeCommitted) {
     public Decision(
         PoisonRecord record, List<Integer> stoppedNodes, @Nullable Correction correction) {
-      this(record, stoppedNodes, correction, null, false);
+      this(record, stoppedNodes, correction, null, false, null, false);
     }
   }
 
@@ -41,6 +47,19 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
    * @param feedOffsets for each feed of the stage, the next offset in each log
    */
   public record InputPoint(List<long[]> feedOffsets, long cutOffset, long step) {
+    /** Returns whether this point includes all input that {@code other} includes. */
+    public boolean hasReached(InputPoint other) {
+      List<long[]> merged = merge(other).feedOffsets;
+      return step >= other.step
+          && cutOffset >= other.cutOffset
+          && IntStream.range(0, merged.size())
+              .allMatch(
+                  feed ->
+                      Arrays.equals(
+                          merged.get(feed),
+                          Arrays.copyOf(feedOffsets.get(feed), merged.get(feed).length)));
+    }
+
     /** Returns the earliest point that includes both this one and {@code other}. */
     public InputPoint merge(InputPoint other) {
       return new InputPoint(

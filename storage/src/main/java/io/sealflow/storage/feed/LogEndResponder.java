@@ -13,8 +13,8 @@ import io.sealflow.protocol.metadata.Replacement;
 import java.util.Arrays;
 
 /**
- * Tells consumers where output logs end. A consumer's metadata may be stale, so a node reports no
- * end if the output may have continued on other nodes or in another pipeline version.
+ * Tells readers where output and cut logs end. A reader's metadata may be stale, so a node reports
+ * no end if the output may have continued on other nodes or in another pipeline version.
  */
 final class LogEndResponder {
   private final int nodeId;
@@ -31,7 +31,11 @@ final class LogEndResponder {
 
   void handleQuery(Peer reader, GetLogEnds query) {
     LogGroup group = query.group();
-    long[] endOffsets = new long[isActiveOutput(group) ? locator.getLogCount(group) : 0];
+    long[] endOffsets =
+        new long
+            [group.kind() == LogGroup.Kind.CUTS || isActiveOutput(group)
+                ? locator.getLogCount(group)
+                : 0];
     Arrays.setAll(endOffsets, logIndex -> getEndOffset(group.getLog(logIndex)));
     long[] storedOffsets = new long[endOffsets.length];
     Arrays.setAll(storedOffsets, logIndex -> logs.getStoredOffset(group.getLog(logIndex)));

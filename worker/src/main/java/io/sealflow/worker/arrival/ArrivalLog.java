@@ -28,8 +28,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -119,7 +117,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     gate = new OutputGate(context, difference, holdsOutput);
     confirmations = new ConfirmationSender(context, log, difference, gate);
     audit = new RowAudit(context, log, difference, startedFrontier);
-    election = owner.getElections().joinElection(log, this::getCandidates, this);
+    election = owner.getElections().joinElection(log, context::getWriterCandidates, this);
     subscription = subscribe();
   }
 
@@ -154,8 +152,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   @Override
-  public @Nullable Runnable pollHeldOutput() {
-    return gate.pollRelease(this::advanceLog);
+  public void endUnit(Supplier<Frontier> frontier) {
+    if (!isStopped && gate.endUnit(frontier)) {
+      advanceLog();
+    }
   }
 
   @Override
@@ -271,6 +271,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       comparedCount = appendedCount;
       peersWithOtherDigest.clear();
     } else if (digest.logOffset() == own.logOffset()
+        && !context.hasOpenDecision(driver.getCompletedFrontier())
         && peersWithOtherDigest.add(nodeId)
         && peersWithOtherDigest.containsAll(context.getPeerNodes())) {
       owner.recordMismatch();
@@ -330,7 +331,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       isStopped = true;
       writer = null;
       writerNode = NO_NODE;
-      gate.close();
       election.close();
       unsubscribe();
     }
@@ -451,7 +451,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       if (query.isFromWriter()) {
         onConfirmationRequest(nodeId);
       }
-    } else if (spilled.isEmpty() && driver.getCompletedFrontier().hasReached(query.frontier())) {
+    } else if (hasAllOutputOf(query.frontier())) {
       context.sendMessage(nodeId, new RowMissing(log, query.queryId(), difference.getOffset()));
     } else if (query.isFromWriter() || (writer != null && isCycleFull())) {
       // A standby of a full cycle may have stopped its other input later than the writer.
@@ -461,6 +461,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     } else if (isWriterWithCredit()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     }
+  }
+
+  private boolean hasAllOutputOf(Frontier frontier) {
+    Frontier own = driver.getCompletedFrontier();
+    return spilled.isEmpty() && own.hasReached(frontier) && !context.hasOpenDecision(own);
   }
 
   private boolean isWriterWithCredit() {
@@ -543,13 +548,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  /** Returns the shard's nodes, rotated so that the shards of a stage prefer different writers. */
-  private List<Integer> getCandidates() {
-    List<Integer> nodes = new ArrayList<>(context.getReplicaNodes());
-    Collections.rotate(nodes, context.id().stage() + context.id().shard());
-    return nodes;
-  }
-
   private void onLogChunk(FeedChunk chunk) {
     hashScan.reset();
     chunk.entries().forEach(entry -> difference.addLogEntry(entry, confirmedRows));
@@ -570,11 +568,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       unsubscribe();
     }
     while (writer != null && canAppend(writer)) {
-      LogEntry entry = difference.takeEntry(confirmedRows);
-      if (entry == null) {
+      List<LogEntry> entries = difference.takeEntries(confirmedRows, gate.findHeadFrontier());
+      if (entries.isEmpty()) {
         return;
       }
-      writer.append(entry);
+      entries.forEach(writer::append);
     }
   }
 

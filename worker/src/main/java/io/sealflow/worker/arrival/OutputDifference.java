@@ -1,16 +1,18 @@
 package io.sealflow.worker.arrival;
 
 import io.sealflow.protocol.log.LogEntry;
-import io.sealflow.protocol.log.RecordEnd;
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.worker.shard.OutputPosition;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +29,30 @@ public final class OutputDifference {
   private static final int MAX_STATE_HASH_COUNT = 1 << 16;
 
   /** The start of the checkpointed form; {@code pendingCount} log entries follow the last one. */
-  public record State(int pendingCount, long[] loggedHashes, long[] counts, long step) {}
+  public record State(int pendingCount, long[] loggedHashes, long[] counts, long step) {
+    void addRowsTo(UnmatchedLogRows rows) {
+      for (int index = 0; index < counts.length; index++) {
+        rows.addRows(loggedHashes[index], counts[index]);
+      }
+    }
+  }
+
+  /** An entry and the position after it; {@code output} is null for an input frontier. */
+  private record AppendedEntry(@Nullable PendingOutput output, OutputPosition end) {}
 
   private final Deque<PendingOutput> unwritten = new ArrayDeque<>();
 
-  /** One element for each entry that this replica has appended from {@link #offset} on. */
-  private final Deque<PendingOutput> uncommitted = new ArrayDeque<>();
+  /** The entries that this replica has appended from {@link #position} on. */
+  private final Deque<AppendedEntry> uncommitted = new ArrayDeque<>();
 
   /** The rows of the log that have not been matched with own output. */
   private final UnmatchedLogRows loggedRows;
 
-  /** For each element of {@link #uncommitted}, the value of {@link #recordEnd} after it. */
-  private final Deque<RecordEnd> uncommittedRecordEnds = new ArrayDeque<>();
+  private OutputPosition position;
 
-  private RecordEnd recordEnd;
-  private long offset;
+  /** The last frontier that this replica has appended as the present writer. */
+  private @Nullable InputPoint appendedFrontier;
+
   private long loggedStep;
   private long producedCount;
   private long settledCount;
@@ -51,16 +62,16 @@ public final class OutputDifference {
 
   public OutputDifference(OutputPosition start, UnmatchedLogRows loggedRows) {
     this.loggedRows = loggedRows;
-    offset = start.offset();
-    recordEnd = start.getRecordEndOrDefault();
+    position =
+        new OutputPosition(start.offset(), 0, start.getRecordEndOrDefault(), start.frontier());
   }
 
   OutputPosition getPosition() {
-    return new OutputPosition(offset, 0, recordEnd);
+    return position;
   }
 
   long getOffset() {
-    return offset;
+    return position.offset();
   }
 
   /** Returns the number of rows and markers that have been added. */
@@ -138,10 +149,10 @@ public final class OutputDifference {
 
   /** Subtracts the entry at {@link #getOffset}, which another writer has appended. */
   void addLogEntry(LogEntry entry, ConfirmedRows confirmedRows) {
-    recordEnd = recordEnd.addEntry(offset, entry);
-    if (entry instanceof LogEntry.Mark) {
-      // It stands for an entry whose loss an operator has accepted.
-      offset++;
+    long offset = position.offset();
+    position = position.addEntry(entry);
+    // A mark stands for an entry whose loss an operator has accepted.
+    if (entry instanceof LogEntry.Mark || entry instanceof LogEntry.InputFrontier) {
       return;
     }
     PendingOutput logged = PendingOutput.ofEntry(entry);
@@ -162,18 +173,20 @@ public final class OutputDifference {
     for (; row < logged.to(); row++) {
       loggedRows.addRows(logged.hashes()[row], 1);
     }
-    offset++;
     removeLoggedHead();
   }
 
   /**
    * Takes the next entry to append: the head's marker, or its leading rows that are confirmed and
-   * not in the log. Returns null if there is none.
+   * not in the log. Returns no entry if there is none.
+   *
+   * @param frontier if not null, the input behind the head. It precedes the first such entry
    */
-  @Nullable LogEntry takeEntry(ConfirmedRows confirmedRows) {
+  @SuppressWarnings("ReferenceEquality") // Each unit of output has its own instance.
+  List<LogEntry> takeEntries(ConfirmedRows confirmedRows, @Nullable InputPoint frontier) {
     PendingOutput head = unwritten.peek();
     if (head == null) {
-      return null;
+      return List.of();
     }
     int end = head.from();
     while (end < head.to()
@@ -182,37 +195,49 @@ public final class OutputDifference {
       end++;
     }
     if (end == head.from() && !head.isMarker()) {
-      return null;
+      return List.of();
     }
-    uncommitted.add(removeHeadRows(head, end));
-    uncommittedCount += uncommitted.getLast().getCount();
-    confirmedRows.addAppendedEntry(offset + uncommitted.size() - 1, uncommitted.getLast());
+    List<LogEntry> entries = new ArrayList<>(2);
+    // The first frontier of a log must also cover the rows that an earlier release has written.
+    if (frontier != null
+        && frontier != appendedFrontier
+        && (getAppendedEnd().frontier() != null || loggedRows.getSize() == 0)) {
+      appendedFrontier = frontier;
+      entries.add(new LogEntry.InputFrontier(frontier.feedOffsets(), frontier.step()));
+      uncommitted.add(new AppendedEntry(null, getAppendedEnd().addEntry(entries.getLast())));
+    }
+    PendingOutput output = removeHeadRows(head, end);
+    entries.add(output.toEntry());
+    confirmedRows.addAppendedEntry(getAppendedEnd().offset(), output);
+    uncommitted.add(new AppendedEntry(output, getAppendedEnd().addEntry(entries.getLast())));
+    uncommittedCount += output.getCount();
     removeLoggedHead();
-    LogEntry entry = uncommitted.getLast().toEntry();
-    RecordEnd previous =
-        uncommittedRecordEnds.isEmpty() ? recordEnd : uncommittedRecordEnds.getLast();
-    uncommittedRecordEnds.add(previous.addEntry(offset + uncommitted.size() - 1, entry));
-    return entry;
+    return entries;
+  }
+
+  private OutputPosition getAppendedEnd() {
+    return uncommitted.isEmpty() ? position : uncommitted.getLast().end;
   }
 
   /** Records that the taken entries below {@code endOffset} are committed. */
   void commitEntries(long endOffset) {
-    for (; offset < endOffset; offset++) {
-      PendingOutput output = uncommitted.remove();
-      uncommittedCount -= output.getCount();
-      recordEnd = uncommittedRecordEnds.remove();
-      loggedStep = Math.max(loggedStep, output.step());
-      settleOutput(output);
+    while (position.offset() < endOffset) {
+      AppendedEntry entry = uncommitted.remove();
+      position = entry.end;
+      if (entry.output != null) {
+        uncommittedCount -= entry.output.getCount();
+        loggedStep = Math.max(loggedStep, entry.output.step());
+        settleOutput(entry.output);
+      }
     }
   }
 
   /** Takes back the entries whose outcome is unknown; the log will show which were committed. */
   void restoreUncommitted() {
-    uncommittedRecordEnds.clear();
+    appendedFrontier = null;
     uncommittedCount = 0;
-    while (!uncommitted.isEmpty()) {
-      unwritten.addFirst(uncommitted.removeLast());
-    }
+    getUncommittedOutput().toList().reversed().forEach(unwritten::addFirst);
+    uncommitted.clear();
     headVersion++;
     removeLoggedHead();
   }
@@ -229,8 +254,9 @@ public final class OutputDifference {
           hashes.addLong(hash);
           counts.addLong(count);
         });
-    flushHashes(uncommitted.size() + unwritten.size(), hashes, counts, output);
-    for (PendingOutput rows : getPending()) {
+    List<PendingOutput> pending = getPending();
+    flushHashes(pending.size(), hashes, counts, output);
+    for (PendingOutput rows : pending) {
       writeRecord(LogEntry.class, rows.toEntry(), output);
     }
   }
@@ -248,29 +274,32 @@ public final class OutputDifference {
 
   /** Reads past the checkpointed form of a difference. */
   public static void skipState(DataInput input) throws IOException {
+    visitState(input, _ -> {}, _ -> {});
+  }
+
+  /** Reads the checkpointed form: the parts of the log's unmatched rows, then the own output. */
+  static void visitState(DataInput input, Consumer<State> onPart, Consumer<LogEntry> onPending)
+      throws IOException {
     State state;
     do {
       state = readRecord(State.class, input);
+      onPart.accept(state);
     } while (state.pendingCount() == CONTINUED);
     for (int index = 0; index < state.pendingCount(); index++) {
-      readRecord(LogEntry.class, input);
+      onPending.accept(readRecord(LogEntry.class, input));
     }
   }
 
   void readState(DataInput input) throws IOException {
-    State state;
-    do {
-      state = readRecord(State.class, input);
-      for (int index = 0; index < state.counts().length; index++) {
-        loggedRows.addRows(state.loggedHashes()[index], state.counts()[index]);
-      }
-    } while (state.pendingCount() == CONTINUED);
-    // If this checkpoint exceeds the limit, the next one of its replica would too.
-    loggedRows.liftLimit();
-    loggedStep = state.step();
-    for (int index = 0; index < state.pendingCount(); index++) {
-      addOutput(PendingOutput.ofEntry(readRecord(LogEntry.class, input)));
-    }
+    visitState(
+        input,
+        state -> {
+          state.addRowsTo(loggedRows);
+          // If this checkpoint exceeds the limit, the next one of its replica would too.
+          loggedRows.liftLimit();
+          loggedStep = state.step();
+        },
+        entry -> addOutput(PendingOutput.ofEntry(entry)));
   }
 
   private static <T> void writeRecord(Class<T> type, T value, DataOutput output)
@@ -292,7 +321,11 @@ public final class OutputDifference {
   }
 
   List<PendingOutput> getPending() {
-    return Stream.concat(uncommitted.stream(), unwritten.stream()).toList();
+    return Stream.concat(getUncommittedOutput(), unwritten.stream()).toList();
+  }
+
+  private Stream<PendingOutput> getUncommittedOutput() {
+    return uncommitted.stream().flatMap(entry -> Stream.ofNullable(entry.output));
   }
 
   private void removeLoggedHead() {

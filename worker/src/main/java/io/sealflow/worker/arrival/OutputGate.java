@@ -1,29 +1,39 @@
 package io.sealflow.worker.arrival;
 
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a replica's votes for its output, which are the writer's appends and a standby's
- * confirmations, until the replica has durably recorded the input behind them.
+ * Divides the output of a custom component into units, each that of whole chunks or steps. It holds
+ * a replica's votes, which are the writer's appends and a standby's confirmations, until their unit
+ * has ended. So a frontier in the log includes no record on which its writer has failed.
  */
 final class OutputGate {
-  /** A standby whose disk stalls keeps its credit, because the other two commit its rows. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
-
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+  /** Bounds the memory of the frontiers while the log is blocked. Further units extend the last. */
+  private static final int MAX_UNIT_COUNT = 256;
+
+  /** The input {@code frontier} suffices to produce the first {@code endIndex} rows and markers. */
+  private record Unit(long endIndex, InputPoint frontier) {}
 
   private final ShardContext context;
   private final OutputDifference difference;
   private final boolean isEnabled;
   private final List<Runnable> queuedSends = new ArrayList<>();
+  private final Deque<Unit> units = new ArrayDeque<>();
   private long queuedBytes;
-  private int heldStreamStartCount;
+  private boolean hasHeldStreamStart;
   private long releasedCount;
-  private boolean isClosed;
 
   OutputGate(ShardContext context, OutputDifference difference, boolean isEnabled) {
     this.context = context;
@@ -31,13 +41,23 @@ final class OutputGate {
     this.isEnabled = isEnabled;
   }
 
-  /** Returns whether the next output to append has not been released. */
+  /** Returns whether the unit of the next output to append has not ended. */
   boolean isHeadHeld() {
     return isEnabled && difference.getHead() != null && difference.getHeadIndex() >= releasedCount;
   }
 
+  /** Returns the frontier of the next output to append, or null if it is in no unit. */
+  @Nullable InputPoint findHeadFrontier() {
+    for (Unit unit : units) {
+      if (unit.endIndex > difference.getHeadIndex()) {
+        return unit.frontier;
+      }
+    }
+    return null;
+  }
+
   boolean hasHeldStreamStart() {
-    return heldStreamStartCount > 0;
+    return hasHeldStreamStart;
   }
 
   boolean hasCapacity() {
@@ -49,40 +69,29 @@ final class OutputGate {
       context.sendMessage(writerId, confirmation);
       return;
     }
-    int startCount = confirmation.start() == null ? 0 : 1;
-    heldStreamStartCount += startCount;
+    hasHeldStreamStart |= confirmation.start() != null;
     queuedBytes += MESSAGE_OVERHEAD_BYTES + confirmation.hashes().length;
-    queuedSends.add(
-        () -> {
-          heldStreamStartCount -= startCount;
-          context.sendMessage(writerId, confirmation);
-        });
+    queuedSends.add(() -> context.sendMessage(writerId, confirmation));
     context.listener().onReady();
   }
 
-  /**
-   * Returns an action that releases what is held now and then runs {@code onReleased}, or null if
-   * nothing is held.
-   */
-  @Nullable Runnable pollRelease(Runnable onReleased) {
-    long producedCount = difference.getProducedCount();
-    if (!isEnabled || (producedCount == releasedCount && queuedSends.isEmpty())) {
-      return null;
-    }
-    List<Runnable> sends = List.copyOf(queuedSends);
+  /** Sends the held confirmations, and returns whether the unit has any output. */
+  boolean endUnit(Supplier<Frontier> frontier) {
+    queuedSends.forEach(Runnable::run);
     queuedSends.clear();
     queuedBytes = 0;
-    return () -> {
-      if (!isClosed) {
-        releasedCount = producedCount;
-        sends.forEach(Runnable::run);
-        onReleased.run();
-      }
-    };
-  }
-
-  /** Discards the pending release, because a stopped replica does not vote. */
-  void close() {
-    isClosed = true;
+    hasHeldStreamStart = false;
+    if (releasedCount == difference.getProducedCount()) {
+      return false;
+    }
+    releasedCount = difference.getProducedCount();
+    while (!units.isEmpty() && units.getFirst().endIndex <= difference.getSettledCount()) {
+      units.removeFirst();
+    }
+    if (units.size() == MAX_UNIT_COUNT) {
+      units.removeLast();
+    }
+    units.add(new Unit(releasedCount, frontier.get().toInputPoint()));
+    return true;
   }
 }

@@ -31,9 +31,12 @@ import org.slf4j.LoggerFactory;
  * other names. Creating the staged manifest is its atomic step; the renames that follow are
  * repeated after a crash.
  *
- * <pre>manifest, poison-record, applied-cuts: checksum(4) version(4) record</pre>
+ * <pre>manifest, replica-*, applied-cuts: checksum(4) version(4) record</pre>
  */
 public final class CheckpointStore {
+  /** Starts the names of files that describe the replica, and so outlive its checkpoints. */
+  public static final String REPLICA_PREFIX = "replica-";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
   private static final int FORMAT_VERSION = 5;
   private static final int MIN_FORMAT_VERSION = 3;
@@ -47,10 +50,6 @@ public final class CheckpointStore {
   private static final String MANIFEST_NAME = "manifest";
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
-  private static final String MARKER_NAME = "poison-record";
-  private static final String OCCURRENCES_NAME = "poison-occurrences";
-  private static final List<String> PROCESSED_INPUT_NAMES =
-      List.of("processed-input-0", "processed-input-1");
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
   private static final String STAGED_PREFIX = "staged-";
 
@@ -161,9 +160,8 @@ public final class CheckpointStore {
     directory.delete(STAGED_MANIFEST_NAME);
     directory.delete(MANIFEST_NAME);
     directory.listNames().stream()
-        .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.equals(MARKER_NAME))
-        .filter(name -> !PROCESSED_INPUT_NAMES.contains(name))
-        .filter(name -> !name.equals(APPLIED_CUTS_NAME) && !name.equals(OCCURRENCES_NAME))
+        .filter(name -> !name.startsWith(STAGED_PREFIX) && !name.startsWith(REPLICA_PREFIX))
+        .filter(name -> !name.equals(APPLIED_CUTS_NAME))
         .forEach(directory::delete);
   }
 
@@ -178,9 +176,7 @@ public final class CheckpointStore {
     Set<String> names = new TreeSet<>(directory.listNames());
     names.remove(MANIFEST_NAME);
     names.remove(TEMPORARY_NAME);
-    names.remove(MARKER_NAME);
-    names.remove(OCCURRENCES_NAME);
-    PROCESSED_INPUT_NAMES.forEach(names::remove);
+    names.removeIf(name -> name.startsWith(REPLICA_PREFIX));
     names.remove(APPLIED_CUTS_NAME);
     usedNames.forEach(names::remove);
     names.removeIf(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX));
@@ -212,63 +208,23 @@ public final class CheckpointStore {
                 }));
   }
 
-  /** Returns what {@link #writeMarker} has stored, or null. */
-  public <T> @Nullable T readMarker(RecordCodec<T> codec) {
-    StoredRecord record = readRecord(MARKER_NAME);
-    return record == null ? null : codec.decode(record.bytes, record.revision);
+  /** Returns what {@link #writeReplicaFile} has stored, or null if it is missing or corrupt. */
+  public <T> @Nullable T readReplicaFile(String name, Class<T> type) {
+    StoredRecord record = readRecord(name);
+    return record == null ? null : RecordCodec.of(type).decode(record.bytes, record.revision);
   }
 
-  /** Stores the description of a poison record. It is not synced, since it only saves time. */
-  public void writeMarker(byte[] record) {
-    writeRecord(MARKER_NAME, record).close();
+  /** Writes a file without a sync; {@code name} starts with {@link #REPLICA_PREFIX}. */
+  public <T> void writeReplicaFile(String name, Class<T> type, T contents) {
+    writeRecord(name, RecordCodec.of(type).encode(contents)).close();
   }
 
-  public byte @Nullable [] readOccurrences() {
-    StoredRecord record = readRecord(OCCURRENCES_NAME);
-    return record == null ? null : record.bytes;
-  }
-
-  /** Stores which equal records have failed. It is not synced, since a replay finds them again. */
-  public void writeOccurrences(byte[] record) {
-    writeRecord(OCCURRENCES_NAME, record).close();
-  }
-
-  public void deleteOccurrences() {
-    directory.delete(OCCURRENCES_NAME);
-  }
-
-  public byte @Nullable [] readProcessedInput(int slot) {
-    StoredRecord record = readRecord(PROCESSED_INPUT_NAMES.get(slot));
-    return record == null ? null : record.bytes;
-  }
-
-  /** Stores how far any run of the replica has read in {@code slot}, which is 0 or 1. */
-  public void writeProcessedInput(int slot, byte[] record, Runnable onDurable) {
-    try (DiskFile file = writeRecord(PROCESSED_INPUT_NAMES.get(slot), record)) {
-      file.sync(onDurable);
+  /** Starts to make a file and its name durable. */
+  public void syncReplicaFile(String name) {
+    try (DiskFile file = directory.openFile(name)) {
+      file.sync(() -> {});
     }
-  }
-
-  /** Writes {@code record} to each missing or corrupt slot, and syncs all slots and their names. */
-  public void initializeProcessedInput(byte[] record, Runnable onDurable) {
-    int[] pendingSyncCount = {PROCESSED_INPUT_NAMES.size() + 1};
-    Runnable onSynced =
-        () -> {
-          if (--pendingSyncCount[0] == 0) {
-            onDurable.run();
-          }
-        };
-    for (String name : PROCESSED_INPUT_NAMES) {
-      try (DiskFile file =
-          readRecord(name) == null ? writeRecord(name, record) : directory.openFile(name)) {
-        file.sync(onSynced);
-      }
-    }
-    directory.syncDirectory(onSynced);
-  }
-
-  public void deleteMarker() {
-    directory.delete(MARKER_NAME);
+    directory.syncDirectory(() -> {});
   }
 
   /**

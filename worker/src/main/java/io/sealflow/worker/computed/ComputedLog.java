@@ -40,6 +40,7 @@ final class ComputedLog implements OutputLog {
   private final LogId log;
   private final OutputPosition start;
   private final long storedOffsetAtStart;
+  private final int decisionCount;
   private final LogRepair repair;
   private final boolean isOnOrderedCycle;
   private final Map<Integer, PeerVotes> votesByPeer = new TreeMap<>();
@@ -72,6 +73,7 @@ final class ComputedLog implements OutputLog {
     this.journal = journal;
     this.log = log;
     this.start = start;
+    decisionCount = context.getPoisonDecisions().size();
     storedOffsetAtStart =
         Math.max(journal.getEndOffset(log), context.metadata().getTruncationOffset(log));
     repair = new LogRepair(context, journal, log);
@@ -179,6 +181,10 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public long getPeerStoredOffset() {
+    long lostCount = votesByPeer.values().stream().filter(PeerVotes::hasLostVotes).count();
+    if (lostCount + (owner.hasLostVotes(log) ? 1 : 0) > 1) {
+      return Long.MAX_VALUE;
+    }
     return votesByPeer.values().stream()
         .mapToLong(PeerVotes::getMinJournalEndOffset)
         .max()
@@ -234,7 +240,17 @@ final class ComputedLog implements OutputLog {
         isStopped ? end : (isComplete ? durableEnd : start),
         committedOffset,
         journal.getEndOffset(log),
-        isStopped);
+        isStopped,
+        owner.hasLostVotes(log),
+        decisionCount);
+  }
+
+  /** The peer may have lost the entries for which it has voted, and cannot learn of these votes. */
+  void onPeerRestart(int nodeId) {
+    PeerVotes votes = votesByPeer.get(nodeId);
+    if (votes != null) {
+      votes.clearDeferredVotes();
+    }
   }
 
   void onDurable(OutputPosition position) {
@@ -339,6 +355,10 @@ final class ComputedLog implements OutputLog {
     if (hash == vote.end().hash()) {
       votes.recordMatch(vote);
       updateCommittedOffset();
+      return;
+    }
+    if (vote.decisionCount() != decisionCount) {
+      // One of the two has processed a skipped record, and will discard that output.
       return;
     }
     if (votes.recordMismatch(vote)) {

@@ -15,9 +15,17 @@ public final class ComputedLogMessages implements MessageCatalog {
    *
    * @param storedOffset the end of its entries, those from before its restart included
    * @param isStopped whether the sender has stopped; its vote then only reveals a mismatch
+   * @param hasLostVotes see {@link ComputedLogs#setVotesLost}
+   * @param decisionCount the poison decisions under which the sender computes the log
    */
   public record Vote(
-      LogId log, OutputPosition end, long committedOffset, long storedOffset, boolean isStopped) {}
+      LogId log,
+      OutputPosition end,
+      long committedOffset,
+      long storedOffset,
+      boolean isStopped,
+      boolean hasLostVotes,
+      int decisionCount) {}
 
   /** An entry with the running hash that includes it. */
   public record HashedEntry(long hash, LogEntry entry) {}

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class ComputedLogs implements CommittedLogs {
   private final Map<LogId, ComputedLog> logs = new LinkedHashMap<>();
   private final Set<ComputedLog> unsyncedLogs = new LinkedHashSet<>();
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
+  private final Set<LogId> logsWithLostVotes = new HashSet<>();
   private boolean isSyncing;
   private long mismatchCount;
 
@@ -84,6 +86,21 @@ public final class ComputedLogs implements CommittedLogs {
         && journal.getTag(log, position.offset() - 1, ~position.hash()) != position.hash()) {
       journal.dropSuffix(log, committedOffset);
     }
+  }
+
+  /**
+   * Declares whether this node has taken over {@code log} without the entries of its predecessor.
+   */
+  public void setVotesLost(LogId log, boolean isLost) {
+    if (isLost) {
+      logsWithLostVotes.add(log);
+    } else {
+      logsWithLostVotes.remove(log);
+    }
+  }
+
+  boolean hasLostVotes(LogId log) {
+    return logsWithLostVotes.contains(log);
   }
 
   public long getMismatchCount() {
@@ -169,7 +186,10 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   private void onVotes(Peer peer, Votes message) {
-    peerIncarnations.put(peer.getNodeId(), message.senderIncarnation());
+    Long previous = peerIncarnations.put(peer.getNodeId(), message.senderIncarnation());
+    if (previous != null && previous != message.senderIncarnation()) {
+      logs.values().forEach(log -> log.onPeerRestart(peer.getNodeId()));
+    }
     boolean isSentAfterStart = message.receiverIncarnation() == node.incarnation();
     for (Vote vote : message.votes()) {
       visitLog(vote.log(), log -> log.onVote(peer.getNodeId(), vote, isSentAfterStart));

@@ -17,6 +17,7 @@ final class PeerVotes {
   private long mismatchOffset;
   private OptionalLong minStoredOffset = OptionalLong.empty();
   private long minJournalEndOffset = Long.MAX_VALUE;
+  private boolean hasLostVotes;
 
   /**
    * Returns the least end of the peer's entries since this replica started, if a vote has arrived.
@@ -35,7 +36,20 @@ final class PeerVotes {
     return minJournalEndOffset;
   }
 
+  /** Returns whether that was so at the time of {@link #getMinJournalEndOffset}. */
+  boolean hasLostVotes() {
+    return hasLostVotes;
+  }
+
+  void clearDeferredVotes() {
+    deferredVotes.clear();
+  }
+
   void recordStoredOffset(Vote vote) {
+    if (hasLostVotes != vote.hasLostVotes()) {
+      hasLostVotes = vote.hasLostVotes();
+      minJournalEndOffset = Long.MAX_VALUE;
+    }
     minJournalEndOffset =
         Math.min(minJournalEndOffset, Math.max(vote.storedOffset(), vote.committedOffset()));
     // The uncommitted entries of a stopped replica may be wrong, and so never be committed.

@@ -72,7 +72,10 @@ public final class WriterElections {
     return openCount;
   }
 
-  LogWriter openWriter(LogId log, LogWriter.Listener listener) {
+  /**
+   * Fences the writer of {@code log}, outside of its election if the caller takes no part in it.
+   */
+  public LogWriter openWriter(LogId log, LogWriter.Listener listener) {
     openCount++;
     return writers.openWriter(log, listener);
   }

@@ -68,6 +68,11 @@ public interface InputDriver {
     return getFrontier();
   }
 
+  /** Returns {@link #getFrontier} with the chunks that the engine is getting now. */
+  default Frontier getStartedFrontier() {
+    return getFrontier();
+  }
+
   /** Returns the encoded bytes that have been read since the replica started. */
   long getReceivedBytes();
 

@@ -6,12 +6,14 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Topology;
 import java.util.Arrays;
+import java.util.List;
 
 /** A reader's position in the logs of one group. */
 public final class InputTracker {
   private final LogGroup group;
   private long[] offsets;
   private long[] completedSteps;
+  private List<FeedChunk> startedChunks = List.of();
 
   // A step is examined after each chunk, and has an offset for every producer.
   private long cachedStep;
@@ -37,6 +39,22 @@ public final class InputTracker {
 
   public GroupPosition getPosition() {
     return new GroupPosition(group, offsets.clone(), completedSteps.clone());
+  }
+
+  /** Returns the position that {@link #finishChunks} will yield. */
+  GroupPosition getStartedPosition() {
+    InputTracker copy = new InputTracker(getPosition());
+    startedChunks.forEach(copy::advance);
+    return copy.getPosition();
+  }
+
+  void beginChunks(List<FeedChunk> chunks) {
+    startedChunks = chunks;
+  }
+
+  void finishChunks() {
+    startedChunks.forEach(this::advance);
+    startedChunks = List.of();
   }
 
   public void advance(FeedChunk chunk) {

@@ -224,6 +224,14 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   @Override
+  public Frontier getStartedFrontier() {
+    return new Frontier(
+        inputs.stream().map(input -> input.getTracker().getStartedPosition()).toList(),
+        0,
+        steps.getAppliedStep());
+  }
+
+  @Override
   public Frontier getCompletedFrontier() {
     if (queuedRowsStart != null) {
       return queuedRowsStart;
@@ -357,6 +365,7 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private void applyChunks(Input input, MergedChunks merged) {
+    input.getTracker().beginChunks(merged.getChunks());
     Batch rows = hasUnboundedFanOut ? merged.decodeRows(ArrayArena.HEAP) : merged.decodeRows();
     if (rows != null && openChunk != null) {
       openChunk.rows.appendRows(rows);
@@ -367,7 +376,7 @@ public final class UnorderedDriver implements InputDriver {
       engine.acceptRows(input.feed, rows);
       continueAcceptedRows(this::getCompletedFrontier);
     }
-    merged.getChunks().forEach(input.getTracker()::advance);
+    input.getTracker().finishChunks();
   }
 
   private boolean postponeRows(Input input, Batch rows) {

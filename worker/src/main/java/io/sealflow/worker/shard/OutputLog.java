@@ -7,6 +7,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The destination of one output of a shard replica. */
@@ -35,13 +36,8 @@ public interface OutputLog {
     return false;
   }
 
-  /**
-   * Returns an action that lets the replica write and confirm the output that it holds now, or null
-   * if it holds none. The action runs before the next call.
-   */
-  default @Nullable Runnable pollHeldOutput() {
-    return null;
-  }
+  /** Lets the replica vote for its output so far, which {@code frontier} suffices to produce. */
+  default void endUnit(Supplier<Frontier> frontier) {}
 
   /** Returns input that the replica must process even without credit, or null. */
   default @Nullable Frontier getRequiredFrontier() {
@@ -133,7 +129,7 @@ public interface OutputLog {
 
   /**
    * Returns an offset beyond which each peer had no entry at some time after this node started, or
-   * {@link Long#MAX_VALUE} if that is unknown.
+   * {@link Long#MAX_VALUE} if that is unknown, or two replicas have lost their entries.
    */
   default long getPeerStoredOffset() {
     return Long.MAX_VALUE;

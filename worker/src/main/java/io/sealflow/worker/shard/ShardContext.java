@@ -16,8 +16,10 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The environment of one shard replica. */
 public record ShardContext(
@@ -64,6 +66,22 @@ public record ShardContext(
   /** Returns whether an operator has given the shard a corrected jar. */
   public boolean hasCorrection() {
     return getPoisonDecisions().stream().anyMatch(decision -> decision.correction() != null);
+  }
+
+  /**
+   * Returns whether replicas at {@code frontier} may differ in the decisions that they have
+   * applied.
+   */
+  public boolean hasOpenDecision(Frontier frontier) {
+    InputPoint current = frontier.toInputPoint();
+    return getPoisonDecisions().stream()
+        .flatMap(
+            decision ->
+                Stream.ofNullable(
+                    decision.correction() == null
+                        ? decision.countPoint()
+                        : decision.correction().switchPoint()))
+        .anyMatch(point -> !current.hasReached(point) || point.hasReached(current));
   }
 
   /**
@@ -145,6 +163,13 @@ public record ShardContext(
 
   public List<Integer> getReplicaNodes() {
     return metadata.getShardNodes(id.stage(), id.shard());
+  }
+
+  /** Returns the shard's nodes, rotated so that the shards of a stage prefer different writers. */
+  public List<Integer> getWriterCandidates() {
+    List<Integer> nodes = new ArrayList<>(getReplicaNodes());
+    Collections.rotate(nodes, id.stage() + id.shard());
+    return nodes;
   }
 
   /** Returns the number of shards of the stage on this node, including this one. */

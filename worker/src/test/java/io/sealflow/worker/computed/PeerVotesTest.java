@@ -33,6 +33,6 @@ class PeerVotesTest {
 
   private void recordVote(long storedOffset, boolean isStopped) {
     votes.recordStoredOffset(
-        new Vote(LOG, OutputPosition.START, COMMITTED_OFFSET, storedOffset, isStopped));
+        new Vote(LOG, OutputPosition.START, COMMITTED_OFFSET, storedOffset, isStopped, false, 0));
   }
 }

@@ -1,13 +1,10 @@
-package io.sealflow.worker;
+package io.sealflow.worker.poison;
 
-import io.sealflow.protocol.engine.CallbackPolicy;
-import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * exactly up to a point before it reads further, so all of them skip the same records. It follows
  * that any two points are comparable, as are a point and any later frontier of a replica.
  */
-record SkipPoints(ShardContext context, List<Decision> decisions) {
+public record SkipPoints(ShardContext context, List<Decision> decisions) {
   /**
    * In mode SEAL, runs apply a step at different feed offsets. In mode INHERITED_ORDER, they apply
    * the steps of other sources at different entries.
@@ -31,7 +28,7 @@ record SkipPoints(ShardContext context, List<Decision> decisions) {
   }
 
   /** Returns the next point at which a replica at {@code frontier} must pause, or null. */
-  @Nullable Frontier findNextPoint(Frontier frontier) {
+  public @Nullable Frontier findNextPoint(Frontier frontier) {
     return decisions.stream()
         .flatMap(decision -> Stream.ofNullable(decision.skipPoint()))
         .map(context::toFrontier)
@@ -39,22 +36,5 @@ record SkipPoints(ShardContext context, List<Decision> decisions) {
             point -> context.getStage().mode().hasWrittenOutputs() && !frontier.hasReached(point))
         .reduce((first, second) -> first.hasReached(second) ? second : first)
         .orElse(null);
-  }
-
-  /** See {@link CallbackPolicy#skipLimit}. */
-  int getSkipLimit(PoisonRecord record, Supplier<Frontier> completedFrontier) {
-    int singleSkipCount = 0;
-    for (Decision decision : decisions) {
-      if (decision.correction() != null || !decision.record().equals(record)) {
-        continue;
-      }
-      InputPoint point = decision.skipPoint();
-      if (decision.isSingleSkip()) {
-        singleSkipCount++;
-      } else if (point == null || hasReached(context, completedFrontier.get(), point)) {
-        return CallbackPolicy.ALL_RECORDS;
-      }
-    }
-    return singleSkipCount;
   }
 }

@@ -1,7 +1,6 @@
-package io.sealflow.worker;
+package io.sealflow.worker.poison;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PoisonDecisions.Correction;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
@@ -18,20 +17,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint that of the run's checkpoints; it counts the decisions that are in effect
  * @param switchPoint the end of the run, after which a corrected jar takes over; null if none does
- * @param deferredRecords the poison records that wait for that jar
+ * @param pendingCorrections the decisions whose records wait for that jar
  */
-record ShardProgram(
+public record ShardProgram(
     String fingerprint,
     CompiledPipeline pipeline,
     @Nullable Frontier switchPoint,
-    List<PoisonRecord> deferredRecords) {
+    List<Decision> pendingCorrections) {
   /**
    * Returns the program for a replica with the checkpoint {@code manifest}, or with none. Returns
    * null if the replica may have processed a record that has been the subject of a decision since.
    *
    * @throws IllegalStateException if {@code manifest} belongs to another pipeline
    */
-  static @Nullable ShardProgram select(
+  public static @Nullable ShardProgram select(
       ShardContext context, CompiledPipeline deployed, @Nullable Manifest manifest) {
     List<Decision> decisions = context.getPoisonDecisions();
     int count = manifest == null ? 0 : countAppliedDecisions(context, manifest);
@@ -51,15 +50,11 @@ record ShardProgram(
         context.getFingerprint(count),
         selectPipeline(context, deployed, decisions.subList(0, count)),
         switchPoint,
-        decisions.stream()
-            .skip(count)
-            .filter(decision -> decision.correction() != null)
-            .map(Decision::record)
-            .toList());
+        decisions.stream().skip(count).filter(decision -> decision.correction() != null).toList());
   }
 
   /** Returns the components that a run settles at its switch point. */
-  static List<String> findCustomComponents(ShardContext context, CompiledPipeline pipeline) {
+  public static List<String> findCustomComponents(ShardContext context, CompiledPipeline pipeline) {
     return context.getStage().components().stream().filter(pipeline::isCustom).toList();
   }
 
