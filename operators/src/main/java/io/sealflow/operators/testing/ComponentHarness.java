@@ -1,5 +1,7 @@
 package io.sealflow.operators.testing;
 
+import io.sealflow.model.Source;
+import java.util.Optional;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -45,6 +47,7 @@ public final class ComponentHarness {
   private final Function<OperatorOutput, StatefulOperator> operatorSupplier;
   private final Map<String, List<Map<String, @Nullable Object>>> outputs = new LinkedHashMap<>();
   private final List<Map<String, @Nullable Object>> errors = new ArrayList<>();
+  private final Map<String, Source> sourcesByInput = new LinkedHashMap<>();
   private final Collector collector = new Collector();
   private StatefulOperator operator;
 
@@ -62,8 +65,25 @@ public final class ComponentHarness {
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     Pipeline pipeline = PipelineLoader.loadFile(pipelineFile, new AnnotationResolver(loader));
     TimerRules timerRules = Analyzer.analyze(pipeline).getComponent(componentName).timerRules();
-    return create(
+    ComponentHarness harness = create(
         pipeline.getComponent(componentName), OperatorOptions.DEFAULT.withTimerRules(timerRules));
+    for (Signature.Input input : harness.signature.inputs()) {
+      findSource(pipeline, input.stream()).ifPresent(source -> harness.sourcesByInput.put(input.name(), source));
+    }
+    return harness;
+  }
+
+  /** Returns the source whose unchanged records {@code stream} consists of. */
+  private static Optional<Source> findSource(Pipeline pipeline, String stream) {
+    for (Component component : pipeline.components()) {
+      if (component.getName().equals(stream)) {
+        return switch (component) {
+          case Component.Filter _, Component.Deduplicate _ -> findSource(pipeline, component.getInputs().getFirst().stream());
+          default -> Optional.empty();
+        };
+      }
+    }
+    return pipeline.sources().stream().filter(source -> source.name().equals(stream)).findFirst();
   }
 
   public static ComponentHarness create(Component component, OperatorOptions options) {
@@ -73,25 +93,24 @@ public final class ComponentHarness {
         component.signature(), output -> factory.createOperator(options, output));
   }
 
-  /** Sends one record. An omitted field is null if it is optional, and otherwise 0, false or "". */
+  /**
+   * Sends one record. After {@link #load}, the omitted derived fields of a source are computed. Any
+   * other omitted field is null if it is optional, and otherwise 0, false or "".
+   *
+   * @throws IllegalArgumentException if a required timestamp of the key, such as a window, is omitted
+   */
   public ComponentHarness sendRecord(String inputName, Map<String, ?> values) {
     Signature.Input input = signature.getInput(inputName);
     values.keySet().forEach(input.schema()::requireIndex);
-    BatchBuilder builder = new BatchBuilder(input.schema());
-    for (int index = 0; index < input.schema().size(); index++) {
-      Field field = input.schema().getField(index);
-      ColumnBuilder column = builder.getColumn(index);
-      Object value = values.get(field.name());
-      if (value != null || field.optional()) {
-        column.addObject(value);
-      } else if (field.type() == FieldType.STRING) {
-        column.addString("");
-      } else {
-        column.addLong(0);
+    Source source = sourcesByInput.get(inputName);
+    Map<String, ?> fields = source == null ? values : TestRecords.addDerivedFields(source, values);
+    for (String name : signature.getEffectiveGate()) {
+      Field field = input.schema().getField(input.schema().requireIndex(name));
+      if (field.type().isTimestamp() && !field.optional() && !fields.containsKey(name)) {
+        throw new IllegalArgumentException("the record omits '%s', which is in the key of '%s'".formatted(name, signature.name()));
       }
     }
-    builder.endRow();
-    operator.process(signature.inputs().indexOf(input), Rows.of(builder.build()));
+    operator.process(signature.inputs().indexOf(input), TestRecords.createRow(input.schema(), fields));
     return this;
   }
 
