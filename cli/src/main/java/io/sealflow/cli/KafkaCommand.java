@@ -2,6 +2,7 @@ package io.sealflow.cli;
 
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.gateway.kafka.ImportOptions;
 import io.sealflow.gateway.kafka.KafkaClients;
 import io.sealflow.gateway.kafka.KafkaExporter;
 import io.sealflow.gateway.kafka.KafkaImporter;
@@ -69,6 +70,10 @@ final class KafkaCommand {
       @Option(names = "--no-seal", description = "For a source without a timed seal.")
           boolean sealsNothing,
       @Option(
+              names = "--allow-compacted",
+              description = "Import a compacted topic, without the records that Kafka has deleted.")
+          boolean allowsCompaction,
+      @Option(
               names = "--dead-letter-topic",
               paramLabel = "TOPIC",
               description = "Receives refused records. Default: TOPIC.dead-letter.")
@@ -88,9 +93,13 @@ final class KafkaCommand {
       new KafkaImporter(
               client,
               topicOptions.createClients(),
-              topic,
-              deadLetterTopic != null ? deadLetterTopic : topic + ".dead-letter",
-              partition -> createProducerOptions(source, producerPrefix + partition, maxLateness))
+              new ImportOptions(
+                  topic,
+                  deadLetterTopic != null ? deadLetterTopic : topic + ".dead-letter",
+                  maxLateness,
+                  allowsCompaction),
+              partition ->
+                  ProducerOptions.of(source, producerPrefix + partition).withoutSessionTimeout())
           .run();
     }
   }
@@ -104,13 +113,5 @@ final class KafkaCommand {
     try (SealflowClient client = clusterOptions.connect()) {
       new KafkaExporter(client, topicOptions.createClients(), sink, topicOptions.topic).run();
     }
-  }
-
-  private static ProducerOptions createProducerOptions(
-      String source, String name, @Nullable Duration maxLateness) {
-    ProducerOptions options = ProducerOptions.of(source, name).withoutSessionTimeout();
-    return maxLateness == null
-        ? options
-        : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
   }
 }

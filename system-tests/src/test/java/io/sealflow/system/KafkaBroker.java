@@ -45,27 +45,43 @@ final class KafkaBroker implements AutoCloseable {
 
   final String address;
   final Admin admin;
-  private final ChildProcess process;
+  private final List<Integer> ports = LoopbackPorts.findFreePorts(3);
+  private final Uuid clusterId = Uuid.randomUuid();
+  private final List<ChildProcess> processes = new ArrayList<>();
 
   KafkaBroker(Path directory) throws Exception {
-    List<Integer> ports = LoopbackPorts.findFreePorts(2);
     address = "127.0.0.1:" + ports.getFirst();
+    startProcess(
+        directory, CONFIGURATION.formatted(address, ports.getLast(), directory.resolve("broker")));
+    admin = Admin.create(Map.of("bootstrap.servers", address));
+  }
+
+  void addSecondBroker(Path directory) throws Exception {
+    startProcess(
+        directory,
+        CONFIGURATION
+            .formatted("127.0.0.1:" + ports.get(1), ports.getLast(), directory.resolve("broker-1"))
+            .replace("node.id=0", "node.id=1")
+            .replaceAll(",controller|,CONTROLLER:.*", ""));
+    Conditions.waitUntil(
+        "two brokers are live", () -> admin.describeCluster().nodes().get().size() == 2);
+  }
+
+  private void startProcess(Path directory, String configuration) throws Exception {
     Path file =
         Files.writeString(
-            directory.resolve("broker.properties"),
-            CONFIGURATION.formatted(address, ports.getLast(), directory.resolve("broker")));
+            directory.resolve("broker-" + processes.size() + ".properties"), configuration);
     try (ChildProcess formatter =
         ChildProcess.startJava(
             directory,
             "kafka.tools.StorageTool",
             "format",
-            "--cluster-id=" + Uuid.randomUuid(),
+            "--cluster-id=" + clusterId,
             "--config=" + file)) {
       CommandResult result = formatter.waitForExit();
       assertThat(result.status()).as(result.error()).isZero();
     }
-    process = ChildProcess.startJava(directory, "kafka.Kafka", file);
-    admin = Admin.create(Map.of("bootstrap.servers", address));
+    processes.add(ChildProcess.startJava(directory, "kafka.Kafka", file));
   }
 
   void createTopic(String topic, int partitionCount) throws Exception {
@@ -153,6 +169,6 @@ final class KafkaBroker implements AutoCloseable {
   @Override
   public void close() {
     admin.close(Duration.ZERO);
-    process.close();
+    processes.forEach(ChildProcess::close);
   }
 }

@@ -8,11 +8,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -34,11 +32,9 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
   record Position(Cursor cursor, @Nullable Integer partitionCount) {}
 
   /** Creates the topic, or throws if Kafka's retention would delete the latest position. */
-  void prepareTopic() throws InterruptedException, ExecutionException {
+  void prepareTopic(TopicCreator topics) throws InterruptedException, ExecutionException {
     String expected = TopicConfig.CLEANUP_POLICY_COMPACT;
-    kafka.createTopicIfAbsent(
-        new NewTopic(topic, Optional.of(1), Optional.empty())
-            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, expected)));
+    topics.createCompactedTopic(topic);
     String policy =
         kafka.findTopicSetting(topic, TopicConfig.CLEANUP_POLICY_CONFIG).orElse(expected);
     if (!policy.equals(expected)) {

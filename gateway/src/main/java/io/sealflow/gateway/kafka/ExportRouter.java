@@ -26,6 +26,11 @@ final class ExportRouter {
   /** The size of the largest value that the open transaction has sent to {@link #topic}. */
   private int largestValueBytes;
 
+  /**
+   * The last {@code max.message.bytes} that was read. Refusals lower the limit until it changes.
+   */
+  private int configuredBytes = Integer.MAX_VALUE;
+
   private long refreshNanos;
   private boolean hasOversizedTopic;
 
@@ -46,7 +51,7 @@ final class ExportRouter {
       return new ProducerRecord<>(topic, partition, null, value);
     }
     if (!hasOversizedTopic) {
-      kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(oversizedTopic));
+      new TopicCreator(kafka, topic).createLargeRecordTopic(oversizedTopic);
       hasOversizedTopic = true;
     }
     LOGGER.warn(
@@ -62,15 +67,21 @@ final class ExportRouter {
   }
 
   /**
-   * Handles a transaction that Kafka has refused for the size of a record. If the limit may not be
-   * read, it is taken to lie just below the largest value. Returns whether that value is diverted
-   * from now on.
+   * Handles a transaction that Kafka has refused for the size of a record, because the limit may
+   * not be read or compression has enlarged the record. The limit is then taken to lie just below
+   * the largest value. Returns whether repeating the transaction can succeed.
    */
   boolean lowerLimit() throws InterruptedException, ExecutionException {
-    int refusedBytes = largestValueBytes + BATCH_OVERHEAD_BYTES;
-    maxMessageBytes = refusedBytes - 1;
+    maxMessageBytes = largestValueBytes + BATCH_OVERHEAD_BYTES - 1;
     refreshLimit();
-    return largestValueBytes > 0 && maxMessageBytes < refusedBytes;
+    boolean isLimitKnown = configuredBytes != Integer.MAX_VALUE;
+    return largestValueBytes > 0
+        && (!isLimitKnown || getCompressedBound(largestValueBytes) > configuredBytes);
+  }
+
+  /** Snappy has the worst expansion of Kafka's codecs: a sixth, and the headers of its frames. */
+  private static long getCompressedBound(long valueBytes) {
+    return valueBytes + valueBytes / 6 + 2 * BATCH_OVERHEAD_BYTES;
   }
 
   private boolean isWithinLimit(byte[] value) {
@@ -78,7 +89,11 @@ final class ExportRouter {
   }
 
   private void refreshLimit() throws InterruptedException, ExecutionException {
-    maxMessageBytes = kafka.findMaxMessageBytes(topic).orElse(maxMessageBytes);
+    int latestBytes = kafka.findMaxMessageBytes(topic).orElse(configuredBytes);
+    if (latestBytes != configuredBytes) {
+      configuredBytes = latestBytes;
+      maxMessageBytes = latestBytes;
+    }
     refreshNanos = System.nanoTime() + LIMIT_REFRESH_PERIOD.toNanos();
   }
 }

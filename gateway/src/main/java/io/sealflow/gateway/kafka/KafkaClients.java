@@ -4,14 +4,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -23,7 +21,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -42,8 +39,6 @@ public record KafkaClients(Map<String, String> properties) {
 
   private static final Duration NEW_TOPIC_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int DEFAULT_POLL_RECORDS = 100_000;
-
   /** Kafka's default would hide a new partition for 5 minutes, while the others seal. */
   private static final int DEFAULT_METADATA_AGE_MILLIS = 500;
 
@@ -51,7 +46,6 @@ public record KafkaClients(Map<String, String> properties) {
 
   KafkaConsumer<byte[], byte[]> createConsumer(String groupId) {
     Map<String, Object> config = new HashMap<>(properties);
-    config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, DEFAULT_POLL_RECORDS);
     config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, DEFAULT_METADATA_AGE_MILLIS);
     config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
     config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
@@ -103,13 +97,12 @@ public record KafkaClients(Map<String, String> properties) {
   }
 
   Admin createAdmin() {
-    return Admin.create(new HashMap<String, Object>(properties));
-  }
-
-  /** Returns the definition of a topic that accepts every record that the connectors write. */
-  static NewTopic defineLargeRecordTopic(String name) {
-    return new NewTopic(name, Optional.empty(), Optional.empty())
-        .configs(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(MAX_RECORD_BYTES)));
+    try {
+      return Admin.create(new HashMap<String, Object>(properties));
+    } catch (KafkaException exception) {
+      throw new KafkaException(
+          "cannot create a Kafka client: " + getRootCause(exception).getMessage(), exception);
+    }
   }
 
   /** Returns the {@code max.message.bytes} of {@code topic}, or empty if it may not be read. */
@@ -121,16 +114,30 @@ public record KafkaClients(Map<String, String> properties) {
   /** Returns the setting {@code name} of {@code topic}, or empty if it may not be read. */
   Optional<String> findTopicSetting(String topic, String name)
       throws InterruptedException, ExecutionException {
+    try (Admin admin = createAdmin()) {
+      return findTopicSetting(admin, topic, name);
+    }
+  }
+
+  static Optional<String> findTopicSetting(Admin admin, String topic, String name)
+      throws InterruptedException, ExecutionException {
+    return readTopicSettings(admin, topic).stream()
+        .filter(entry -> entry.name().equals(name))
+        .map(ConfigEntry::value)
+        .findFirst();
+  }
+
+  /** Returns the settings of {@code topic}, or none if they may not be read. */
+  static List<ConfigEntry> readTopicSettings(Admin admin, String topic)
+      throws InterruptedException, ExecutionException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
-      return queryTopic(admin -> admin.describeConfigs(List.of(resource)).all()).values().stream()
-          .map(config -> config.get(name))
-          .filter(Objects::nonNull)
-          .map(ConfigEntry::value)
-          .findFirst();
+      return queryTopic(() -> admin.describeConfigs(List.of(resource)).all()).values().stream()
+          .flatMap(config -> config.entries().stream())
+          .toList();
     } catch (ExecutionException exception) {
       if (exception.getCause() instanceof AuthorizationException) {
-        return Optional.empty();
+        return List.of();
       }
       throw exception;
     }
@@ -143,26 +150,26 @@ public record KafkaClients(Map<String, String> properties) {
     for (int index = 0; index < partitionCount; index++) {
       partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
     }
-    return queryTopic(admin -> admin.listOffsets(partitions).all()).values().stream()
-        .mapToLong(ListOffsetsResultInfo::offset)
-        .sum();
+    try (Admin admin = createAdmin()) {
+      return queryTopic(() -> admin.listOffsets(partitions).all()).values().stream()
+          .mapToLong(ListOffsetsResultInfo::offset)
+          .sum();
+    }
   }
 
   /** Repeats {@code query} while a broker does not yet know a topic that was just created. */
-  private <T> T queryTopic(Function<Admin, KafkaFuture<T>> query)
+  static <T> T queryTopic(Supplier<KafkaFuture<T>> query)
       throws InterruptedException, ExecutionException {
     long deadlineNanos = System.nanoTime() + NEW_TOPIC_TIMEOUT.toNanos();
-    try (Admin admin = createAdmin()) {
-      while (true) {
-        try {
-          return query.apply(admin).get();
-        } catch (ExecutionException exception) {
-          if (!(exception.getCause() instanceof UnknownTopicOrPartitionException)
-              || System.nanoTime() - deadlineNanos >= 0) {
-            throw exception;
-          }
-          Thread.sleep(Duration.ofMillis(100));
+    while (true) {
+      try {
+        return query.get().get();
+      } catch (ExecutionException exception) {
+        if (!(exception.getCause() instanceof UnknownTopicOrPartitionException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw exception;
         }
+        Thread.sleep(Duration.ofMillis(100));
       }
     }
   }
@@ -188,19 +195,6 @@ public record KafkaClients(Map<String, String> properties) {
               .formatted(
                   properties.get(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG), exception.getMessage()),
           exception);
-    }
-  }
-
-  void createTopicIfAbsent(NewTopic topic) throws InterruptedException, ExecutionException {
-    if (hasTopic(topic.name())) {
-      return;
-    }
-    try (Admin admin = createAdmin()) {
-      admin.createTopics(List.of(topic)).all().get();
-    } catch (ExecutionException exception) {
-      if (!(exception.getCause() instanceof TopicExistsException)) {
-        throw exception;
-      }
     }
   }
 }

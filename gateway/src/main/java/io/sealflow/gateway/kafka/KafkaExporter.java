@@ -43,14 +43,15 @@ public final class KafkaExporter {
 
   /** Exports until the thread is interrupted or an error occurs. */
   public void run() throws IOException, InterruptedException, ExecutionException {
-    kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(topic));
+    TopicCreator topics = new TopicCreator(kafka, topic);
+    topics.createUserTopic();
     String policy = kafka.findTopicSetting(topic, TopicConfig.CLEANUP_POLICY_CONFIG).orElse("");
     if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
       throw new IllegalArgumentException(
           "the topic '%s' has cleanup.policy=%s, which needs keys, but exported records have none"
               .formatted(topic, policy));
     }
-    positions.prepareTopic();
+    positions.prepareTopic(topics);
     ExportRouter router = new ExportRouter(kafka, topic);
     while (true) {
       // A new producer aborts the failed transaction of its predecessor.

@@ -6,6 +6,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import io.sealflow.protocol.log.SessionStart;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ public final class KafkaImporter {
 
   private final SealflowClient client;
   private final KafkaClients kafka;
+  private final ImportOptions importOptions;
   private final String topic;
   private final String deadLetterTopic;
   private final IntFunction<ProducerOptions> optionsOfPartition;
@@ -47,13 +49,13 @@ public final class KafkaImporter {
   public KafkaImporter(
       SealflowClient client,
       KafkaClients kafka,
-      String topic,
-      String deadLetterTopic,
+      ImportOptions importOptions,
       IntFunction<ProducerOptions> optionsOfPartition) {
     this.client = client;
     this.kafka = kafka;
-    this.topic = topic;
-    this.deadLetterTopic = deadLetterTopic;
+    this.importOptions = importOptions;
+    topic = importOptions.topic();
+    deadLetterTopic = importOptions.deadLetterTopic();
     this.optionsOfPartition = optionsOfPartition;
   }
 
@@ -62,14 +64,21 @@ public final class KafkaImporter {
     if (!kafka.hasTopic(topic)) {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
-    kafka.createTopicIfAbsent(KafkaClients.defineLargeRecordTopic(deadLetterTopic));
+    try (Admin admin = kafka.createAdmin()) {
+      new CompactionCheck(admin, importOptions).checkPolicy(false);
+    }
+    new TopicCreator(kafka, topic).createLargeRecordTopic(deadLetterTopic);
     String importId =
         ImportGroups.selectGroup(kafka, client.getClusterId(), optionsOfPartition.apply(0), topic);
     // Imports that share the offsets of one group and topic must fence each other.
     var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
         var reader = kafka.createConsumer(importId)) {
-      importRecords(new TopicIdentity(kafka, admin, topic), reader, writer);
+      importRecords(
+          new TopicIdentity(kafka, admin, topic),
+          new CompactionCheck(admin, importOptions),
+          reader,
+          writer);
     } catch (OffsetOutOfRangeException exception) {
       // The subclass LogTruncationException reports a divergence of leader epochs.
       throw new IllegalStateException(
@@ -85,6 +94,7 @@ public final class KafkaImporter {
 
   private void importRecords(
       TopicIdentity identity,
+      CompactionCheck compaction,
       KafkaConsumer<byte[], byte[]> reader,
       KafkaProducer<byte[], byte[]> writer)
       throws InterruptedException, ExecutionException {
@@ -99,6 +109,9 @@ public final class KafkaImporter {
       }
       if (scheduler.pollRecords()) {
         identity.checkUnchanged();
+      }
+      if (scheduler.takeOffsetGaps()) {
+        compaction.checkPolicy(true);
       }
       scheduler.sendSlices();
     }
@@ -119,6 +132,7 @@ public final class KafkaImporter {
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
           .forEach(group -> producers.putAll(openProducers(group, starts)));
+      Map<TopicPartition, PartitionSealer> sealers = createSealers(producers);
       if (!starts.hasCommittedOffsets()) {
         // No name has been used. Until they are reserved, the declared names of other topics can
         // expire, so this precedes the next call to Kafka.
@@ -131,7 +145,9 @@ public final class KafkaImporter {
             starts.checkDeletedRecordsSaved(partition, producer, start.offset());
             reader.seek(partition, start);
             imports.put(
-                partition, new PartitionImport(producer, start, deadLetterTopic, deadLetters::add));
+                partition,
+                new PartitionImport(
+                    producer, sealers.get(partition), start, deadLetterTopic, deadLetters::add));
           });
       if (starts.hasCommittedOffsets()) {
         // Only now is it known that the sequence numbers of these names are offsets of this topic.
@@ -142,6 +158,20 @@ public final class KafkaImporter {
       ProducerOptions first = optionsOfPartition.apply(0);
       client.getAdminClient().removeObsoleteProducers(first.source(), first.name()).join();
     }
+  }
+
+  /** Returns none for an import that seals nothing. */
+  private Map<TopicPartition, PartitionSealer> createSealers(
+      Map<TopicPartition, Producer> producers) {
+    Map<TopicPartition, PartitionSealer> sealers = new LinkedHashMap<>();
+    Duration maxLateness = importOptions.maxLateness();
+    if (maxLateness != null) {
+      producers.forEach(
+          (partition, producer) ->
+              sealers.put(
+                  partition, new PartitionSealer(producer, maxLateness, InstantSource.system())));
+    }
+    return sealers;
   }
 
   /**

@@ -1,29 +1,41 @@
 package io.sealflow.gateway.kafka;
 
 import io.sealflow.protocol.log.ProducerState;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
  * The metadata of a committed offset.
  *
- * @param topicId empty if Kafka's tools have set the offset
+ * @param topicId empty if another program has set the offset, with or without metadata of its own
  * @param source that of the import; empty also if an earlier release has set the offset
  * @param lastSequence the producer's last sequence number before the offset; {@link
- *     ProducerState#NO_SEQUENCE} also if those tools or an earlier release have set it
+ *     ProducerState#NO_SEQUENCE} also if such a program or an earlier release has set it
  */
 record OffsetLabel(String topicId, String source, long lastSequence) {
+  /** A topic id is 128 bits in Base64, so its last character holds only two bits. */
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18}))?");
+
   static OffsetLabel parse(OffsetAndMetadata committed) {
-    String[] parts = committed.metadata().split(":", 2);
-    String[] names = parts[0].split("/", 2);
+    Matcher label = FORMAT.matcher(committed.metadata());
+    if (!label.matches()) {
+      return new OffsetLabel("", "", ProducerState.NO_SEQUENCE);
+    }
+    String sequence = label.group("sequence");
     return new OffsetLabel(
-        names[0],
-        names.length == 1 ? "" : names[1],
-        parts.length == 1 ? ProducerState.NO_SEQUENCE : Long.parseLong(parts[1]));
+        label.group("topicId"),
+        Objects.requireNonNullElse(label.group("source"), ""),
+        sequence == null ? ProducerState.NO_SEQUENCE : Long.parseLong(sequence));
   }
 
-  /** Returns whether Kafka's tools or an earlier release have set {@code committed}. */
+  /** Returns whether another program or an earlier release has set {@code committed}. */
   static boolean lacksSequence(OffsetAndMetadata committed) {
-    return !committed.metadata().contains(":");
+    Matcher label = FORMAT.matcher(committed.metadata());
+    return !label.matches() || label.group("sequence") == null;
   }
 
   OffsetAndMetadata attachTo(OffsetAndMetadata position) {

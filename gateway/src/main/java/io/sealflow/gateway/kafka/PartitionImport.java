@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -40,11 +41,13 @@ final class PartitionImport {
   private final Producer producer;
   private final String deadLetterTopic;
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
+  private final @Nullable PartitionSealer sealer;
   private final RecordSender sender;
   private final JsonRecordParser parser;
   private List<ConsumerRecord<byte[], byte[]>> records = List.of();
   private long[] offsets = {};
   private int sentCount;
+  private boolean hasOffsetGap;
 
   /** The position after all polled records. */
   private OffsetAndMetadata end;
@@ -62,16 +65,23 @@ final class PartitionImport {
 
   PartitionImport(
       Producer producer,
+      @Nullable PartitionSealer sealer,
       OffsetAndMetadata start,
       String deadLetterTopic,
       Consumer<ProducerRecord<byte[], byte[]>> deadLetters) {
     this.producer = producer;
+    this.sealer = sealer;
     end = start;
     position = start;
     this.deadLetterTopic = deadLetterTopic;
     this.deadLetters = deadLetters;
     // Offsets take the role of line numbers; line n has the sequence number 1 + n - 1.
-    sender = new RecordSender(producer, 1, (rejection, _) -> addDeadLetter(rejection));
+    sender =
+        new RecordSender(
+            producer,
+            sealer == null ? producer::sendParsedBatch : sealer,
+            1,
+            (rejection, _) -> addDeadLetter(rejection));
     parser = new JsonRecordParser(RecordInput.getInputSchema(producer.getSource()), sender);
   }
 
@@ -80,9 +90,26 @@ final class PartitionImport {
       List<ConsumerRecord<byte[], byte[]>> polled, @Nullable OffsetAndMetadata nextPosition) {
     position = end;
     end = nextPosition == null ? end : nextPosition;
+    hasOffsetGap |= end.offset() - position.offset() > polled.size();
     records = polled;
     offsets = polled.stream().mapToLong(ConsumerRecord::offset).toArray();
     sentCount = 0;
+  }
+
+  /** Returns whether the polls since the last call have passed an offset without a record. */
+  boolean takeOffsetGap() {
+    boolean result = hasOffsetGap;
+    hasOffsetGap = false;
+    return result;
+  }
+
+  /** Seals behind the last record if the partition has been idle for the sealer's timeout. */
+  void sealIfIdle(LongSupplier endOffset) {
+    if (sealer != null
+        && needsRecords()
+        && sealer.confirmIdleJump(() -> endOffset.getAsLong() <= end.offset())) {
+      setSliceResult(sealer.sealSentBatches());
+    }
   }
 
   boolean needsRecords() {
@@ -122,7 +149,13 @@ final class PartitionImport {
     sentCount = sliceEnd;
     parser.flush();
     // A restart does not read committed records again, so their seal must precede the commit.
-    sliceResult = producer.flushAutoSeal();
+    CompletableFuture<Void> flush = producer.flush();
+    setSliceResult(
+        sealer == null ? flush : CompletableFuture.allOf(flush, sealer.sealSentBatches()));
+  }
+
+  private void setSliceResult(CompletableFuture<Void> result) {
+    sliceResult = result;
     sliceDeadlineNanos = System.nanoTime() + ROUND_TIMEOUT.toNanos();
   }
 

@@ -8,13 +8,18 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -22,27 +27,70 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ImportSchedulerTest {
   private static final Source SOURCE =
       new Source(
           "ids",
-          Schema.of(Field.of("id", FieldType.INT64)),
-          null,
+          Schema.of(Field.of("time", FieldType.TIMESTAMP)),
+          new SealSpec(List.of(), 0, 1, 1),
           List.of(),
           Source.NO_TIMEOUT,
           Map.of(),
           0);
   private static final TopicPartition BLOCKED = new TopicPartition("ids", 0);
   private static final TopicPartition LAGGING = new TopicPartition("ids", 1);
-  private static final String VALID = "{\"id\": 1}";
+  private static final long START_MILLIS = 1_767_225_600_000L;
+  private static final String VALID = formatEvent(0);
 
   private final MockConsumer<byte[], byte[]> reader = new MockConsumer<>("none");
   private final List<ProducerRecord<byte[], byte[]>> deadLetters = new ArrayList<>();
   private final CompletableFuture<Void> done = CompletableFuture.allOf();
   private final List<Long> sentSequences = new ArrayList<>();
   private long lastSavedSequence = -1;
+  private final List<Long> sealedSeconds = new CopyOnWriteArrayList<>();
+  private volatile long clockSeconds = 10_000;
+  private long nextOffset;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 8})
+  void outlierAdvancesNoSealPastItsSuccessors(int outlierIndex) throws Exception {
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(done, done)));
+    for (int index = 0; index < 12; index++) {
+      long seconds = index;
+      assertThat(sealedSeconds).allMatch(time -> time <= seconds - 5);
+      importEvent(scheduler, index == outlierIndex ? 300 : index);
+    }
+    assertThat(sealedSeconds).endsWith(6L);
+  }
+
+  @Test
+  void jumpCountsWithItsSuccessorOrAfterTheIdleTimeout() throws Exception {
+    PartitionImport target = createImport(done, done);
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
+    importEvent(scheduler, 100);
+    importEvent(scheduler, 200);
+    clockSeconds += PartitionSealer.IDLE_TIMEOUT.toSeconds();
+    reader.updateEndOffsets(Map.of(LAGGING, 3L));
+    completeRound(scheduler);
+    assertThat(sealedSeconds).containsExactly(95L);
+
+    reader.updateEndOffsets(Map.of(LAGGING, 2L));
+    completeRound(scheduler);
+    assertThat(sealedSeconds).containsExactly(95L, 195L);
+  }
+
+  @Test
+  void sparseCurrentEventsNeedNoSuccessor() throws Exception {
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(done, done)));
+    for (clockSeconds = 100; clockSeconds <= 300; clockSeconds += 100) {
+      importEvent(scheduler, clockSeconds - 1);
+    }
+    assertThat(sealedSeconds).containsExactly(194L, 294L);
+  }
 
   @Test
   void partitionWithoutCreditBlocksNoOtherAndCommitsNothing() throws Exception {
@@ -76,13 +124,14 @@ class ImportSchedulerTest {
     PartitionImport target = createImport(done, sealed);
     ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
     addRecord(LAGGING, 0, VALID);
+    addRecord(LAGGING, 1, VALID);
 
     runRound(scheduler);
     assertThat(target.getPosition().offset()).isZero();
 
     sealed.complete(null);
-    runRound(scheduler);
-    assertThat(target.getPosition().offset()).isOne();
+    completeRound(scheduler);
+    assertThat(target.getPosition().offset()).isEqualTo(2);
   }
 
   @Test
@@ -102,6 +151,21 @@ class ImportSchedulerTest {
     runRound(scheduler);
     runRound(scheduler);
     assertThat(sentSequences).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  private static String formatEvent(long seconds) {
+    return "{\"time\": " + (START_MILLIS + 1000 * seconds) + "}";
+  }
+
+  private void importEvent(ImportScheduler scheduler, long seconds) throws Exception {
+    addRecord(LAGGING, nextOffset++, formatEvent(seconds));
+    completeRound(scheduler);
+  }
+
+  private static void completeRound(ImportScheduler scheduler) throws Exception {
+    do {
+      runRound(scheduler);
+    } while (!scheduler.imports().get(LAGGING).needsRecords());
   }
 
   private static void runRound(ImportScheduler scheduler) throws Exception {
@@ -137,9 +201,23 @@ class ImportSchedulerTest {
                         yield saved.thenApply(_ -> new SendResult(0, 0, List.of()));
                       }
                       case "flush" -> saved;
-                      case "flushAutoSeal" -> sealed;
+                      case "getSealedRegion" ->
+                          SealMap.ofAllKeys(
+                              sealedSeconds.isEmpty()
+                                  ? SealMap.OPEN
+                                  : START_MILLIS + 1000 * sealedSeconds.getLast());
+                      case "seal" -> {
+                        sealedSeconds.add(((long) arguments[0] - START_MILLIS) / 1000);
+                        yield sealed;
+                      }
                       default -> throw new UnsupportedOperationException(method.getName());
                     });
-    return new PartitionImport(producer, new OffsetAndMetadata(0), "dead", deadLetters::add);
+    var sealer =
+        new PartitionSealer(
+            producer,
+            Duration.ofSeconds(5),
+            () -> Instant.ofEpochMilli(START_MILLIS).plusSeconds(clockSeconds));
+    return new PartitionImport(
+        producer, sealer, new OffsetAndMetadata(0), "dead", deadLetters::add);
   }
 }

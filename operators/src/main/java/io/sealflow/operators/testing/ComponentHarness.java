@@ -1,14 +1,12 @@
 package io.sealflow.operators.testing;
 
-import io.sealflow.model.Source;
-import java.util.Optional;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Signature;
+import io.sealflow.model.Source;
 import io.sealflow.model.TimerRules;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.PipelineLoader;
@@ -20,11 +18,8 @@ import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.factory.Operators;
 import io.sealflow.operators.row.ErrorSink;
 import io.sealflow.operators.row.PartitionSelector;
-import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.batch.ColumnBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -33,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +61,13 @@ public final class ComponentHarness {
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     Pipeline pipeline = PipelineLoader.loadFile(pipelineFile, new AnnotationResolver(loader));
     TimerRules timerRules = Analyzer.analyze(pipeline).getComponent(componentName).timerRules();
-    ComponentHarness harness = create(
-        pipeline.getComponent(componentName), OperatorOptions.DEFAULT.withTimerRules(timerRules));
+    ComponentHarness harness =
+        create(
+            pipeline.getComponent(componentName),
+            OperatorOptions.DEFAULT.withTimerRules(timerRules));
     for (Signature.Input input : harness.signature.inputs()) {
-      findSource(pipeline, input.stream()).ifPresent(source -> harness.sourcesByInput.put(input.name(), source));
+      findSource(pipeline, input.stream())
+          .ifPresent(source -> harness.sourcesByInput.put(input.name(), source));
     }
     return harness;
   }
@@ -78,7 +77,8 @@ public final class ComponentHarness {
     for (Component component : pipeline.components()) {
       if (component.getName().equals(stream)) {
         return switch (component) {
-          case Component.Filter _, Component.Deduplicate _ -> findSource(pipeline, component.getInputs().getFirst().stream());
+          case Component.Filter _, Component.Deduplicate _ ->
+              findSource(pipeline, component.getInputs().getFirst().stream());
           default -> Optional.empty();
         };
       }
@@ -97,7 +97,8 @@ public final class ComponentHarness {
    * Sends one record. After {@link #load}, the omitted derived fields of a source are computed. Any
    * other omitted field is null if it is optional, and otherwise 0, false or "".
    *
-   * @throws IllegalArgumentException if a required timestamp of the key, such as a window, is omitted
+   * @throws IllegalArgumentException if a required timestamp of the key, such as a window, is
+   *     omitted
    */
   public ComponentHarness sendRecord(String inputName, Map<String, ?> values) {
     Signature.Input input = signature.getInput(inputName);
@@ -107,10 +108,12 @@ public final class ComponentHarness {
     for (String name : signature.getEffectiveGate()) {
       Field field = input.schema().getField(input.schema().requireIndex(name));
       if (field.type().isTimestamp() && !field.optional() && !fields.containsKey(name)) {
-        throw new IllegalArgumentException("the record omits '%s', which is in the key of '%s'".formatted(name, signature.name()));
+        throw new IllegalArgumentException(
+            "the record omits '%s', which is in the key of '%s'".formatted(name, signature.name()));
       }
     }
-    operator.process(signature.inputs().indexOf(input), TestRecords.createRow(input.schema(), fields));
+    operator.process(
+        signature.inputs().indexOf(input), TestRecords.createRow(input.schema(), fields));
     return this;
   }
 

@@ -44,7 +44,8 @@ final class TestRecords {
                 createRow(source.sentSchema(), values),
                 errors -> {
                   throw new IllegalArgumentException(
-                      "a derived field of '%s' fails: %s".formatted(source.name(), errors.getRow(0)));
+                      "a derived field of '%s' fails: %s"
+                          .formatted(source.name(), errors.getRow(0)));
                 })
             .rows();
     Map<String, @Nullable Object> completed = new HashMap<>();

@@ -39,16 +39,19 @@ class ComponentHarnessTest {
     harness.sendRecord("input", Map.of("time", 3_600_001, "cents", 5));
     harness.sendRecord("input", Map.of("time", 7_200_001, "cents", 7));
     assertThat(harness.closePartitions().getOutput("output"))
-        .containsExactlyInAnyOrder(Map.of("hour", 3_600_000L, "total", 5L), Map.of("hour", 7_200_000L, "total", 7L));
+        .containsExactlyInAnyOrder(
+            Map.of("hour", 3_600_000L, "total", 5L), Map.of("hour", 7_200_000L, "total", 7L));
   }
 
   @Test
   void refusesAnOmittedWindowThatItCannotDerive() throws IOException {
     ComponentHarness harness = loadHarness("daily");
-    assertThatThrownBy(() -> harness.sendRecord("input", Map.of("cents", 5))).hasMessageContaining("'day'");
+    assertThatThrownBy(() -> harness.sendRecord("input", Map.of("cents", 5)))
+        .hasMessageContaining("'day'");
   }
 
   private ComponentHarness loadHarness(String component) throws IOException {
-    return ComponentHarness.load(Files.writeString(directory.resolve("pipeline.yaml"), PIPELINE), component);
+    return ComponentHarness.load(
+        Files.writeString(directory.resolve("pipeline.yaml"), PIPELINE), component);
   }
 }

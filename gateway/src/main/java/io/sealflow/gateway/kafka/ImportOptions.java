@@ -1,0 +1,16 @@
+package io.sealflow.gateway.kafka;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link KafkaImporter} reads, and how it seals.
+ *
+ * @param maxLateness null for an import that seals nothing
+ * @param allowsCompaction whether the records that Kafka's compaction has deleted may be skipped
+ */
+public record ImportOptions(
+    String topic,
+    String deadLetterTopic,
+    @Nullable Duration maxLateness,
+    boolean allowsCompaction) {}
