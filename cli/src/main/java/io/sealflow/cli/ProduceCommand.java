@@ -3,7 +3,9 @@ package io.sealflow.cli;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputNumbering;
 import io.sealflow.cli.run.InputSelection;
+import io.sealflow.cli.run.InputSelector;
 import io.sealflow.cli.run.InputSender;
+import io.sealflow.cli.run.InputSender.LastRecord;
 import io.sealflow.cli.run.RejectionFile;
 import io.sealflow.cli.run.RepeatableSender;
 import io.sealflow.client.AdminClient;
@@ -17,11 +19,13 @@ import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.topology.SealSpec;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,25 +98,30 @@ final class ProduceCommand implements Callable<Integer> {
     if (isNewInput && firstSequence != null) {
       throw new CommandException(ExitStatus.USAGE, "--new-input excludes --first-sequence");
     }
-    InputSelection all = InputSelection.selectAll(listFiles());
+    InputSelector selector = new InputSelector(listFiles());
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
-      ProducerOptions options = createOptions(admin, all);
+      ProducerOptions options = createOptions(admin, selector);
       try (Producer producer = client.openProducer(options).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
         Long sealTime =
             sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
         InputNumbering numbering =
             new InputNumbering(
-                getHistory(admin, all),
+                getHistory(admin, selector),
                 producer.getLastSavedSequence() + 1,
                 changed ->
                     admin
                         .storeInputs(source, producerName, producer.getSessionId(), changed)
                         .join());
-        InputSelection selection = selectFiles(all, numbering);
-        Input input = beginInput(numbering, selection, producer);
-        InputSender sender = sendInput(selection, producer, options, input, rejections);
+        InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
+        finishInterruptedInput(selector, numbering, producer, sender);
+        InputSelection selection = selectLines(selector, numbering, producer);
+        long sequence =
+            chooseFirstSequence(numbering, selection, producer.getLastSavedSequence() + 1);
+        Input input = beginInput(numbering, selection, sequence, producer);
+        sender.setInputImmutable(options.isInputImmutable());
+        List<LastRecord> lastRecords = sendInput(selection, producer, input, sender);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -123,13 +132,10 @@ final class ProduceCommand implements Callable<Integer> {
             .printf(
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
-        numbering.recordEndSequence(input, producer.getLastSavedSequence() + 1);
-        numbering.recordHardLinks(
-            input, selection.findLinksToSentFiles(), producer.getLastSavedSequence() + 1);
-        if (sender.hasConflict() && sender.getDuplicateCount() == 0) {
-          numbering.endConflictingInput(input, producer.getLastSavedSequence() + 1);
-        } else {
-          numbering.completeInput(input);
+        boolean hasOnlyConflicts = sender.hasConflict() && sender.getDuplicateCount() == 0;
+        if (!hasOnlyConflicts
+            || !numbering.forgetConflictingInput(input, producer.getLastSavedSequence() + 1)) {
+          completeInput(numbering, input, selection, lastRecords, producer);
         }
         if (rejections.getCount() > 0) {
           throw new CommandException(
@@ -165,26 +171,72 @@ final class ProduceCommand implements Callable<Integer> {
     return files;
   }
 
-  private InputSelection selectFiles(InputSelection all, InputNumbering numbering) {
-    InputSelection selection =
-        isNewInput ? all : all.skipSentFiles(numbering.getInputs(), firstSequence);
-    int skippedCount = all.paths().size() - selection.getSentPaths().size();
-    if (skippedCount > 0) {
+  /** The lines that the files have gained since an interruption then form a second input. */
+  private void finishInterruptedInput(
+      InputSelector selector, InputNumbering numbering, Producer producer, InputSender sender)
+      throws IOException {
+    Input interrupted = isNewInput || firstSequence != null ? null : numbering.findResumableInput();
+    if (interrupted == null
+        || Objects.equals(interrupted.fingerprint(), selector.selectAll().fingerprint())) {
+      return;
+    }
+    InputSelection selection = selector.findLinesOf(interrupted, numbering);
+    if (selection != null) {
       spec.commandLine()
           .getErr()
           .printf(
-              "Skipping %,d of %,d files, which %s. --new-input saves them again.%n",
-              skippedCount, all.paths().size(), selection.describeSkippedFiles());
+              "Finishing the interrupted input first. --first-sequence %d would continue it with the present files.%n",
+              interrupted.firstSequence());
+      Input input = beginInput(numbering, selection, interrupted.firstSequence(), producer);
+      completeInput(
+          numbering, input, selection, sendInput(selection, producer, input, sender), producer);
+    }
+  }
+
+  private static void completeInput(
+      InputNumbering numbering,
+      Input input,
+      InputSelection selection,
+      List<LastRecord> lastRecords,
+      Producer producer) {
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    numbering.recordEndSequence(input, nextSequence);
+    numbering.recordFiles(input, selection, lastRecords, nextSequence);
+    numbering.completeInput(input);
+  }
+
+  private InputSelection selectLines(
+      InputSelector selector, InputNumbering numbering, Producer producer) throws IOException {
+    InputSelection all = selector.selectAll();
+    if (isNewInput) {
+      return all;
+    }
+    if (firstSequence == null) {
+      // Its advice on an interrupted input outranks the refusal of one of that input's files.
+      var _ = numbering.findFirstSequence(all.fingerprint(), producer.getLastSavedSequence() + 1);
+    }
+    InputSelection selection = selector.selectUnsent(numbering, firstSequence);
+    PrintWriter errors = spec.commandLine().getErr();
+    if (selection.getFileCount() < all.getFileCount()) {
+      errors.printf(
+          "Skipping %,d of %,d files, which were sent before or are named twice. --new-input saves them again.%n",
+          all.getFileCount() - selection.getFileCount(), all.getFileCount());
+    }
+    if (selection.getSkippedLineCount() > 0) {
+      errors.printf(
+          "Skipping %,d lines that were sent before their files grew.%n",
+          selection.getSkippedLineCount());
     }
     return selection;
   }
 
-  private InputHistory getHistory(AdminClient admin, InputSelection all) {
-    return all.migrateFingerprints(admin.describeProducer(source, producerName).join().history());
+  private InputHistory getHistory(AdminClient admin, InputSelector selector) {
+    return selector.migrateFingerprints(
+        admin.describeProducer(source, producerName).join().history());
   }
 
-  private ProducerOptions createOptions(AdminClient admin, InputSelection all) {
-    Long fingerprint = all.getFingerprint();
+  private ProducerOptions createOptions(AdminClient admin, InputSelector selector) {
+    Long fingerprint = selector.selectAll().fingerprint();
     ProducerOptions options =
         ProducerOptions.of(source, producerName)
             .withMaxBufferedEvents(InputSender.MAX_BUFFERED_EVENTS);
@@ -194,7 +246,7 @@ final class ProduceCommand implements Callable<Integer> {
           : options.withAutoSeal(ProducerOptions.AutoSeal.EVENT_TIME, maxLateness);
     }
     // The lines of repeated files are those that had their numbers before, whatever the gaps.
-    InputHistory history = getHistory(admin, all);
+    InputHistory history = getHistory(admin, selector);
     boolean isRepeated =
         history.inputs().reversed().stream()
             .filter(input -> firstSequence == null || firstSequence == input.firstSequence())
@@ -204,7 +256,8 @@ final class ProduceCommand implements Callable<Integer> {
     return isRepeated ? options.withImmutableInput() : options;
   }
 
-  private Input beginInput(InputNumbering numbering, InputSelection selection, Producer producer) {
+  private Input beginInput(
+      InputNumbering numbering, InputSelection selection, long sequence, Producer producer) {
     SealSpec seal = producer.getSource().seal();
     if (maxLateness != null && (seal == null || !seal.isTimed())) {
       throw new IllegalArgumentException(
@@ -212,9 +265,9 @@ final class ProduceCommand implements Callable<Integer> {
     }
     long nextSequence = producer.getLastSavedSequence() + 1;
     return numbering.beginInput(
-        selection.getFingerprint(),
+        selection.fingerprint(),
         selection.getFileSet(),
-        chooseFirstSequence(numbering, selection, nextSequence),
+        sequence,
         System.currentTimeMillis(),
         new Attempt(nextSequence, producer.getSealedRegion(), getMaxLatenessMillis()));
   }
@@ -231,31 +284,23 @@ final class ProduceCommand implements Callable<Integer> {
     long sequence =
         isNewInput
             ? nextSequence
-            : numbering.findFirstSequence(selection.getFingerprint(), nextSequence);
+            : numbering.findFirstSequence(selection.fingerprint(), nextSequence);
     if (sequence < nextSequence) {
       spec.commandLine()
           .getErr()
           .println(
               "These files were sent before; saving only what is missing. --new-input saves them again.");
-    } else if (!isNewInput) {
-      selection.checkNotInterrupted(numbering.getInputs());
     }
     return sequence;
   }
 
-  private InputSender sendInput(
-      InputSelection selection,
-      Producer producer,
-      ProducerOptions options,
-      Input input,
-      RejectionFile rejections)
+  private List<LastRecord> sendInput(
+      InputSelection selection, Producer producer, Input input, InputSender sender)
       throws IOException {
-    InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
     sender.allowEmptySurplusCells(
         input.files() != null && input.files().isFromEarlierRelease()
             ? Long.MAX_VALUE
             : producer.getLegacySequenceCount());
-    sender.setInputImmutable(options.isInputImmutable());
     sender.setRequiresValidHeader(!input.isComplete());
     if (input.endSequence() != null) {
       sender.setEndSequence(input.endSequence());
@@ -264,11 +309,11 @@ final class ProduceCommand implements Callable<Integer> {
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();
-    if (selection.paths().isEmpty()) {
+    if (selection.fingerprint() == null && selection.getFileCount() == 0) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }
-    sender.sendFiles(selection, producer, target, sequence);
+    List<LastRecord> lastRecords = sender.sendFiles(selection, producer, target, sequence);
     (input.fingerprint() == null ? producer.flushAutoSeal() : repeatable.sealInput()).join();
-    return sender;
+    return lastRecords;
   }
 }

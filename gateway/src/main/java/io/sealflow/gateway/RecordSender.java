@@ -44,7 +44,9 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private final Queue<PendingBatch> pendingBatches = new ArrayDeque<>();
   private long legacySequenceCount;
   private long endSequence = Long.MAX_VALUE;
+  private long skippedLineCount;
   private long lastLine;
+  private long lastInvalidLine = -1;
   private long savedCount;
   private long duplicateCount;
   private boolean hasConflict;
@@ -90,8 +92,14 @@ public final class RecordSender implements Consumer<ParsedRows> {
     isInputImmutable = isImmutable;
   }
 
+  /** Ignores the first {@code lineCount} lines. The next one then counts as line 1. */
+  public void setSkippedLineCount(long lineCount) {
+    skippedLineCount = lineCount;
+  }
+
   @Override
-  public void accept(ParsedRows parsed) {
+  public void accept(ParsedRows input) {
+    ParsedRows parsed = input.skipLines(skippedLineCount);
     if (requiresValidHeader
         && parsed.headerViolation() != null
         && parsed.rejections().stream()
@@ -141,6 +149,11 @@ public final class RecordSender implements Consumer<ParsedRows> {
   /** Returns the sequence number after that of the last record. */
   public long getNextSequence() {
     return getSequence(lastLine + 1);
+  }
+
+  /** Returns whether the last record was rejected as invalid. */
+  public boolean isLastRecordInvalid() {
+    return lastInvalidLine == lastLine;
   }
 
   /** Returns the count of records that this sender has saved. */
@@ -248,6 +261,9 @@ public final class RecordSender implements Consumer<ParsedRows> {
 
   private void reportRejection(Rejection rejection, @Nullable List<@Nullable Object> values) {
     lastLine = Math.max(lastLine, rejection.line());
+    if (rejection.code().equals(ProducerException.Code.INVALID_EVENT.name())) {
+      lastInvalidLine = Math.max(lastInvalidLine, rejection.line());
+    }
     listener.onRejected(rejection, values);
   }
 }

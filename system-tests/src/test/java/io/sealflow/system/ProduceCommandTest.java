@@ -3,7 +3,7 @@ package io.sealflow.system;
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.cli.run.InputSelection;
+import io.sealflow.cli.run.InputSelector;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +31,7 @@ class ProduceCommandTest {
       pipeline: inputs
       sources:
         growing: {fields: {id: int64}}
+        appended: {fields: {id: int64}}
         rejecting: {fields: {id: int64}}
         conflicting: {fields: {id: int64}}
         upgraded: {fields: {id: int64}}
@@ -40,7 +42,7 @@ class ProduceCommandTest {
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [growing, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
+      sinks: [growing, appended, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -55,7 +57,7 @@ class ProduceCommandTest {
             LocalCluster.start(clusterDirectory, new ClusterLayout(1, 3, 3).withSharedNodes()),
             PIPELINE,
             1);
-    for (String sink : List.of("growing", "rejecting", "conflicting", "upgraded")) {
+    for (String sink : List.of("growing", "appended", "rejecting", "conflicting", "upgraded")) {
       pipeline
           .client
           .openConsumer(ConsumerOptions.of(sink).withSubscription("test"))
@@ -91,7 +93,12 @@ class ProduceCommandTest {
       var attempt = new ProducerInputs.Attempt(0, SealMap.EMPTY, null);
       var input =
           new ProducerInputs.Input(
-              InputSelection.selectAll(files).getFingerprint(), 0, true, 0, List.of(attempt), null);
+              new InputSelector(files).selectAll().fingerprint(),
+              0,
+              true,
+              0,
+              List.of(attempt),
+              null);
       pipeline
           .client
           .getAdminClient()
@@ -113,6 +120,42 @@ class ProduceCommandTest {
     assertThat(runProduce("upgraded", directory).output())
         .startsWith("1 saved, 0 already saved, 1 rejected");
     assertThat(readIds("upgraded")).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void grownAndRenamedFilesSaveOnlyTheirNewLines() throws Exception {
+    Path csv = writeFile("a.csv", "id,note\r\n1,\"x\r\ny\"\r\n\r\n2,");
+    Path json = writeFile("b.jsonl", "{\"id\": 3}\n{\"id\": 4");
+    assertThat(runProduce("appended", directory).output())
+        .startsWith("3 saved, 0 already saved, 1 rejected");
+
+    Files.writeString(csv, "\r\n5,\r\nx,\r\n", StandardOpenOption.APPEND);
+    Files.writeString(json, "0}\n", StandardOpenOption.APPEND);
+    assertThat(runProduce("appended", directory).output())
+        .startsWith("2 saved, 0 already saved, 1 rejected");
+    assertThat(Files.readAllLines(directory.resolve("rejected.jsonl")).getLast())
+        .contains("\"line\":7");
+    assertThat(runProduce("appended", directory).output())
+        .startsWith("0 saved, 2 already saved, 1 rejected");
+
+    Files.writeString(
+        Files.move(csv, directory.resolve("c.csv")), "6,\r\n", StandardOpenOption.APPEND);
+    writeFile("a.csv", "id\n7\n");
+    assertThat(runProduce("appended", directory).output())
+        .startsWith("2 saved, 0 already saved, 0 rejected");
+
+    // The refused seal interrupts the input after its lines.
+    Files.writeString(csv, "8\n", StandardOpenOption.APPEND);
+    assertThat(runProduce("appended", directory, "--seal-before=2026-01-01T00:00:00Z").status())
+        .isNotZero();
+    Files.writeString(csv, "9\n", StandardOpenOption.APPEND);
+    assertThat(runProduce("appended", directory).output())
+        .startsWith("1 saved, 1 already saved, 0 rejected");
+
+    writeFile("a.csv", "id\n7\n10\n");
+    assertThat(runProduce("appended", directory).error())
+        .contains("a.csv has changed", "--new-input");
+    assertThat(readIds("appended")).containsExactly(1L, 2L, 3L, 5L, 6L, 7L, 8L, 9L, 40L);
   }
 
   @Test

@@ -1,9 +1,12 @@
 package io.sealflow.cli.run;
 
+import io.sealflow.cli.run.InputSender.LastRecord;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.metadata.KnownFiles;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.util.ArrayList;
@@ -23,9 +26,13 @@ public final class InputNumbering {
   /** Bounds the history of a name that has sealed scattered keys through another interface. */
   private static final int MAX_INTERVAL_COUNT = 1 << 16;
 
-  private static final int MAX_FILE_COUNT = 2 * InputSelection.MAX_FILE_COUNT;
+  /** A stored part has the size of this many fingerprints. */
+  private static final int PART_WEIGHT = 3;
+
+  private static final int MAX_FILE_COUNT = (2 + PART_WEIGHT) * InputSelection.MAX_FILE_COUNT;
 
   private final List<Input> inputs;
+  private final FileCatalog catalog;
   private final Consumer<InputHistory> store;
   private long revision;
   private boolean isResumable;
@@ -38,6 +45,12 @@ public final class InputNumbering {
     this.store = store;
     inputs = new ArrayList<>(history.inputs());
     revision = history.revision();
+    catalog = new FileCatalog(history.knownFiles());
+    if (history.knownFiles().equals(KnownFiles.EMPTY)
+        && inputs.size() == ProducerInputs.MAX_INPUT_COUNT) {
+      // An earlier release has forgotten inputs without a trace.
+      catalog.forgetFilesUntil(getFirstStartMillis());
+    }
     isResumable = history.isResumable();
     // An input that has saved nothing is as if it had not been sent.
     if (inputs.removeIf(input -> input.firstSequence() >= nextSequence)) {
@@ -46,7 +59,10 @@ public final class InputNumbering {
     }
   }
 
-  /** Adds an input without lines for the files that only removed inputs have listed as skipped. */
+  /**
+   * Adds an input without lines for the files that only removed inputs of release 25aab069 have
+   * listed as skipped.
+   */
   private void retainSkippedFiles(List<Input> storedInputs) {
     Set<Long> knownFiles = new HashSet<>(listSkippedFiles(inputs));
     List<Long> skipped = listSkippedFiles(storedInputs).stream().filter(knownFiles::add).toList();
@@ -58,7 +74,7 @@ public final class InputNumbering {
               true,
               0,
               List.of(),
-              new FileSet(List.of(), skipped, false)));
+              new FileSet(List.of(), skipped, false, null)));
     }
   }
 
@@ -69,9 +85,15 @@ public final class InputNumbering {
         .toList();
   }
 
-  private static boolean hasOtherSkippedFiles(Input input, @Nullable FileSet files) {
-    return input.files() != null
-        && (files == null || !Set.copyOf(files.skipped()).containsAll(input.files().skipped()));
+  FileCatalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns the interrupted input whose numbers no other events have followed, or null. */
+  public @Nullable Input findResumableInput() {
+    return isResumable && !inputs.isEmpty() && !inputs.getLast().isComplete()
+        ? inputs.getLast()
+        : null;
   }
 
   /** Returns the inputs that may have saved lines, oldest first. */
@@ -123,13 +145,10 @@ public final class InputNumbering {
       inputs.removeIf(
           other ->
               other.fingerprint() == null
-                  && !hasOtherSkippedFiles(other, files)
+                  && other.files() == null
                   && (other.isComplete() || other.firstSequence() == firstSequence));
-      removeRepeatedSkips();
       inputs.add(input);
-      while (inputs.size() > ProducerInputs.MAX_INPUT_COUNT || countFiles() > MAX_FILE_COUNT) {
-        inputs.removeFirst();
-      }
+      forgetOldInputs();
       isResumable = true;
     } else if (!inputs.get(index).isComplete() && !canResume(inputs.get(index))) {
       // Other events may have taken the numbers after the earlier attempts.
@@ -139,7 +158,7 @@ public final class InputNumbering {
           addAttempt(inputs.get(index), attempt)
               .withEndSequence(findEndSequence(index, attempt.firstSequence()));
       if (input.files() == null && files != null) {
-        input = changeFiles(input, new FileSet(files.sent(), files.skipped(), true));
+        input = changeFiles(input, new FileSet(files.sent(), files.skipped(), true, null));
       }
       inputs.set(index, input);
       if (!input.isComplete()) {
@@ -168,18 +187,25 @@ public final class InputNumbering {
   }
 
   /**
-   * Notes {@code links} as skipped, for the change that completes {@code input}. Ignores an input
-   * that has saved nothing, because a later command sends its files again.
+   * Adds the files of {@code selection} to the catalog, for the change that completes {@code
+   * input}. Ignores an input that has saved nothing, so that its files can be corrected.
    */
-  public void recordHardLinks(Input input, List<Long> links, long nextSequence) {
-    int index = findIndex(input.fingerprint(), input.firstSequence());
-    Input stored = inputs.get(index);
-    FileSet files = stored.files();
-    if (files != null && !stored.isComplete() && stored.firstSequence() < nextSequence) {
-      List<Long> skipped = Stream.concat(files.skipped().stream(), links.stream()).toList();
-      inputs.set(
-          index,
-          changeFiles(stored, new FileSet(files.sent(), skipped, files.isFromEarlierRelease())));
+  public void recordFiles(
+      Input input, InputSelection selection, List<LastRecord> lastRecords, long nextSequence) {
+    for (int index = 0;
+        index < lastRecords.size() && input.firstSequence() < nextSequence;
+        index++) {
+      InputSelection.Part part = selection.parts().get(index);
+      FileSummary file = part.summary();
+      boolean hasGrown = part.skippedLineCount() > 0;
+      // A file without records would be a prefix of unrelated ones.
+      if (file != null
+          && (hasGrown || lastRecords.get(index) != LastRecord.ABSENT)
+          && (!input.isComplete()
+              || (input.precedesKnownFiles() && catalog.findEntry(file) == null))) {
+        catalog.addFile(
+            file, hasGrown, input.firstSequence(), lastRecords.get(index) == LastRecord.INVALID);
+      }
     }
   }
 
@@ -205,46 +231,64 @@ public final class InputNumbering {
   /** Stores that every line of the input has its outcome. */
   public void completeInput(Input input) {
     int index = findIndex(input.fingerprint(), input.firstSequence());
-    inputs.set(index, changeInput(inputs.get(index), true, inputs.get(index).attempts()));
+    Input complete = changeInput(inputs.get(index), true, inputs.get(index).attempts());
+    FileSet files = complete.files();
+    if (files != null && files.parts() != null) {
+      List<FilePart> grownParts =
+          files.parts().stream().filter(part -> part.skippedLineCount() > 0).toList();
+      complete =
+          changeFiles(complete, new FileSet(files.sent(), files.skipped(), false, grownParts));
+    }
+    inputs.set(index, complete);
     storeHistory();
   }
 
   /**
-   * Ends an input whose retried lines differ from the saved events. If it has only met numbers of
-   * other events, it is forgotten, so that it can be sent under new ones.
+   * Forgets an input whose retried lines differ from the saved events, so that it can be sent under
+   * new numbers. Returns false instead unless it has only met numbers of other events.
    */
-  public void endConflictingInput(Input input, long nextSequence) {
+  public boolean forgetConflictingInput(Input input, long nextSequence) {
     if (previousHistory == null
         || input.attempts().isEmpty()
         || input.attempts().getFirst().firstSequence() < nextSequence) {
-      completeInput(input);
-      return;
+      return false;
     }
     inputs.clear();
     inputs.addAll(previousHistory.inputs());
     isResumable = previousHistory.isResumable();
     storeHistory();
+    return true;
   }
 
-  /** Keeps the history linear in the files of a directory that is sent whenever it has grown. */
-  private void removeRepeatedSkips() {
-    Set<Long> laterSkips = new HashSet<>();
-    for (int index = inputs.size() - 1; index >= 0; index--) {
-      Input input = inputs.get(index);
-      FileSet files = input.files();
-      if (files != null) {
-        List<Long> skipped = files.skipped().stream().filter(laterSkips::add).toList();
-        inputs.set(
-            index,
-            changeFiles(input, new FileSet(files.sent(), skipped, files.isFromEarlierRelease())));
+  /** The catalog has the files of complete inputs, unless an earlier release has sent them. */
+  private void forgetOldInputs() {
+    while (inputs.size() > ProducerInputs.MAX_INPUT_COUNT || countFiles() > MAX_FILE_COUNT) {
+      Input oldest = inputs.getFirst();
+      if (oldest.precedesKnownFiles() || (!oldest.isComplete() && oldest.files() != null)) {
+        catalog.forgetFilesUntil(getFirstStartMillis());
       }
+      inputs.removeFirst();
     }
+  }
+
+  /** Returns a time at which all files of the first input existed. */
+  private long getFirstStartMillis() {
+    return inputs.stream()
+        .mapToLong(Input::startMillis)
+        .filter(millis -> millis > 0)
+        .findFirst()
+        .orElse(0);
   }
 
   private int countFiles() {
     return inputs.stream()
-        .map(Input::files)
-        .mapToInt(files -> files == null ? 0 : files.sent().size() + files.skipped().size())
+        .mapToInt(
+            input ->
+                input.files() == null
+                    ? 0
+                    : input.files().sent().size()
+                        + input.files().skipped().size()
+                        + PART_WEIGHT * input.getParts().size())
         .sum();
   }
 
@@ -308,6 +352,7 @@ public final class InputNumbering {
   }
 
   private void storeHistory() {
-    store.accept(new InputHistory(++revision, List.copyOf(inputs), isResumable));
+    store.accept(
+        new InputHistory(++revision, List.copyOf(inputs), isResumable, catalog.toKnownFiles()));
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.cli.run;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.InputFormatException;
+import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.topology.Source;
@@ -12,11 +13,13 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Sends CSV or JSON Lines inputs, records their rejections and prints progress. Thread-safe. */
 public final class InputSender {
@@ -27,6 +30,13 @@ public final class InputSender {
       (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final long PROGRESS_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The outcome of the last record of a file. */
+  public enum LastRecord {
+    ABSENT,
+    VALID,
+    INVALID
+  }
 
   private final RejectionFile rejections;
   private final PrintWriter progress;
@@ -73,7 +83,7 @@ public final class InputSender {
       RecordSender.BatchSender batchSender,
       long firstSequence)
       throws IOException {
-    RecordSender sender = createSender(name, producer, limitBytes(batchSender), firstSequence);
+    RecordSender sender = createSender(name, 0, producer, limitBytes(batchSender), firstSequence);
     sendRecords(
         name,
         new IdlePollingStream(input, sender::collectOutcomes),
@@ -87,33 +97,39 @@ public final class InputSender {
   /**
    * As {@link #sendInput}, for consecutive files. It does not wait between files whose lines are
    * retries, because lines that share a checksum are compared only together.
+   *
+   * @return one outcome for each part of {@code selection}
    */
-  public void sendFiles(
+  public List<LastRecord> sendFiles(
       InputSelection selection,
       Producer producer,
       RecordSender.BatchSender batchSender,
       long firstSequence)
       throws IOException {
-    List<Path> files = selection.getSentPaths();
+    List<InputSelection.Part> files = selection.parts();
+    List<Supplier<LastRecord>> lastRecords = new ArrayList<>();
     RecordSender.BatchSender limited = limitBytes(batchSender);
     long lastUsedSequence = producer.getLastSavedSequence();
     Queue<RecordSender> unfinished = new ArrayDeque<>();
     long sequence = firstSequence;
     try {
       for (int index = 0; index < files.size(); index++) {
-        String name = files.get(index).toString();
-        RecordSender sender = createSender(name, producer, limited, sequence);
+        InputSelection.Part part = files.get(index);
+        String name = part.path().toString();
+        RecordSender sender =
+            createSender(name, part.skippedLineCount(), producer, limited, sequence);
         boolean isLast = index == files.size() - 1;
         BooleanSupplier precedesRetry =
             () -> !isLast && sender.getNextSequence() <= lastUsedSequence;
         sendRecords(
             name,
             new IdlePollingStream(
-                selection.openFile(files.get(index)),
-                () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
+                part.openStream(), () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
             getInputSchema(producer, sequence),
             CompletableFuture.completedFuture(sender),
             0);
+        boolean hasRecords = sender.getNextSequence() > sequence;
+        lastRecords.add(() -> hasRecords ? getLastRecord(sender) : LastRecord.ABSENT);
         sequence = sender.getNextSequence();
         unfinished.add(sender);
         while (!unfinished.isEmpty()
@@ -125,6 +141,11 @@ public final class InputSender {
       unfinished.forEach(this::finishSender);
       throw failure;
     }
+    return lastRecords.stream().map(Supplier::get).toList();
+  }
+
+  private static LastRecord getLastRecord(RecordSender sender) {
+    return sender.isLastRecordInvalid() ? LastRecord.INVALID : LastRecord.VALID;
   }
 
   /**
@@ -135,7 +156,7 @@ public final class InputSender {
     String name = file.toString();
     CompletableFuture<RecordSender> sender =
         producer.thenApply(
-            opened -> createSender(name, opened, limitBytes(opened::sendParsedBatch), 0));
+            opened -> createSender(name, 0, opened, limitBytes(opened::sendParsedBatch), 0));
     sendRecords(
         name,
         InputFiles.openFile(file),
@@ -157,13 +178,24 @@ public final class InputSender {
   }
 
   private RecordSender createSender(
-      String name, Producer producer, RecordSender.BatchSender batchSender, long firstSequence) {
+      String name,
+      long skippedLineCount,
+      Producer producer,
+      RecordSender.BatchSender batchSender,
+      long firstSequence) {
     RecordSender sender =
         new RecordSender(
             producer,
             batchSender,
             firstSequence,
-            (rejection, _) -> rejections.addRejection(name, rejection));
+            (rejection, _) ->
+                rejections.addRejection(
+                    name,
+                    new Rejection(
+                        skippedLineCount + rejection.line(),
+                        rejection.code(),
+                        rejection.reason())));
+    sender.setSkippedLineCount(skippedLineCount);
     sender.allowEmptySurplusCells(legacySequenceCount);
     sender.setEndSequence(endSequence);
     sender.setRequiresValidHeader(requiresValidHeader);

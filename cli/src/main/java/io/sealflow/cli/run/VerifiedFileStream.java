@@ -1,11 +1,11 @@
 package io.sealflow.cli.run;
 
-import io.sealflow.cli.run.InputFiles.FileSummary;
+import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.HexFormat;
 
 /**
  * Reads exactly the bytes that a file's fingerprint covers. It throws before it returns any byte of
@@ -18,8 +18,8 @@ final class VerifiedFileStream extends InputStream {
   private ByteArrayInputStream part = new ByteArrayInputStream(new byte[0]);
   private long verifiedBytes;
 
-  VerifiedFileStream(Path file, FileSummary summary) throws IOException {
-    this.file = file;
+  VerifiedFileStream(FileSummary summary) throws IOException {
+    file = summary.path();
     this.summary = summary;
     input = InputFiles.openFile(file);
   }
@@ -51,11 +51,11 @@ final class VerifiedFileStream extends InputStream {
       throw createChangedException();
     }
     if (part.available() == 0 && verifiedBytes < summary.size()) {
-      byte[] bytes = new byte[Math.min(InputFiles.HASHED_PART_BYTES, available())];
-      String expectedHash =
-          summary.partHashes().get((int) (verifiedBytes / InputFiles.HASHED_PART_BYTES));
+      byte[] bytes = new byte[Math.min(FileSummary.PART_BYTES, available())];
+      ByteBuffer expectedHash =
+          summary.partHashes().get((int) (verifiedBytes / FileSummary.PART_BYTES));
       if (input.readNBytes(bytes, 0, bytes.length) < bytes.length
-          || !HexFormat.of().formatHex(InputFiles.createDigest().digest(bytes)).equals(expectedHash)
+          || !ByteBuffer.wrap(FileSummary.createDigest().digest(bytes)).equals(expectedHash)
           || endsWithinLine(bytes)) {
         throw createChangedException();
       }
@@ -67,11 +67,12 @@ final class VerifiedFileStream extends InputStream {
 
   /** Returns whether {@code bytes} is the last part, and the file has since continued its line. */
   private boolean endsWithinLine(byte[] bytes) throws IOException {
-    byte lastByte = bytes[bytes.length - 1];
-    return verifiedBytes + bytes.length == summary.size()
-        && lastByte != '\n'
-        && lastByte != '\r'
-        && input.read() >= 0;
+    if (verifiedBytes + bytes.length < summary.size()
+        || Contents.isLineBreak(bytes[bytes.length - 1])) {
+      return false;
+    }
+    int nextByte = input.read();
+    return nextByte >= 0 && !Contents.isLineBreak(nextByte);
   }
 
   private IOException createChangedException() {

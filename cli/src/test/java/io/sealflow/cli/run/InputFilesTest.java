@@ -20,13 +20,13 @@ class InputFilesTest {
     byte[] bytes = new byte[(16 << 20) + 5];
     List<Path> files = List.of(Files.write(directory.resolve("events.csv"), bytes));
     Set<Long> fingerprints =
-        new HashSet<>(Set.of(InputFiles.computeFingerprints(files).combined()));
-    assertThat(fingerprints).contains(InputFiles.computeFingerprints(files).combined());
+        new HashSet<>(Set.of(new InputSelector(files).selectAll().fingerprint()));
+    assertThat(fingerprints).contains(new InputSelector(files).selectAll().fingerprint());
 
     for (int position : List.of(0, (8 << 20) - 1, 8 << 20, bytes.length - 1)) {
       bytes[position]++;
       Files.write(files.getFirst(), bytes);
-      assertThat(fingerprints.add(InputFiles.computeFingerprints(files).combined())).isTrue();
+      assertThat(fingerprints.add(new InputSelector(files).selectAll().fingerprint())).isTrue();
     }
   }
 

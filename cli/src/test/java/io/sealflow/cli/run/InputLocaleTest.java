@@ -19,9 +19,9 @@ class InputLocaleTest {
     for (Path file : files) {
       InputFiles.openFile(file).close();
     }
-    var fingerprints = InputFiles.computeFingerprints(files);
-    System.out.println(fingerprints.combined());
-    fingerprints.files().forEach(System.out::println);
+    InputSelection all = new InputSelector(files).selectAll();
+    System.out.println(all.fingerprint());
+    all.getFileSet().sent().forEach(System.out::println);
   }
 
   @Test

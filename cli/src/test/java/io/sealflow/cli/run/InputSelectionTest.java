@@ -1,165 +1,313 @@
 package io.sealflow.cli.run;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.cli.run.InputSender.LastRecord;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
+import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
+import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.RecordCodec;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Runs the decisions of {@code produce} on real files, with a list in place of the log. */
 class InputSelectionTest {
+  private static final RecordCodec<InputHistory> CODEC = RecordCodec.of(InputHistory.class);
+  private static final int ALL_LINES = Integer.MAX_VALUE;
+
+  @TempDir Path directory;
   private InputHistory history = new InputHistory(0, List.of(), false);
-  private long nextSequence;
+  private final List<String> savedLines = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void filesThatGrowAndMoveBetweenInterruptedCommandsSaveEachLineOnce(long seed)
+      throws IOException {
+    Random random = new Random(seed);
+    int lineCount = 0;
+    for (int step = 0; step < 400; step++) {
+      Path file = directory.resolve("log-" + random.nextInt(4 + step / 20));
+      Path other = directory.resolve("log-" + random.nextInt(30));
+      int action = Files.exists(file) ? random.nextInt(8) : 0;
+      if (action < 4) {
+        Files.writeString(
+            file, lineCount++ + (random.nextBoolean() ? "\n" : "\r\n"), CREATE, APPEND);
+      } else if (action < 6) {
+        sendDirectory(null, random.nextBoolean() ? ALL_LINES : random.nextInt(4));
+      } else if (!Files.exists(other)) {
+        Files.copy(file, other);
+        Files.delete(file);
+      }
+    }
+    sendDirectory(null, ALL_LINES);
+
+    assertThat(savedLines.stream().map(Integer::valueOf).sorted())
+        .isEqualTo(IntStream.range(0, lineCount).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1\n3\n4\n", "1\n", "", "0\n1\n2", "1\n23\n"})
+  void otherChangeOfAKnownPathIsRefused(String changedText) throws IOException {
+    sendFiles(writeFile("a", "1\n2"));
+    Path file = writeFile("a", changedText);
+
+    assertThatThrownBy(() -> sendFiles(file))
+        .hasMessageContainingAll(file.toString(), "--new-input");
+  }
 
   @Test
-  void growingDirectoryOutlivesTheInputsThatSentItsFiles() {
-    int fileCount = 3 * ProducerInputs.MAX_INPUT_COUNT;
-    for (int count = 1; count <= fileCount; count++) {
-      assertThat(sendDirectory(count, true)).containsExactly(Path.of("" + count));
+  void rotationMayOverwriteAKnownFile() throws IOException {
+    Path rotated = writeFile("log.1", "1\n");
+    sendFiles(rotated, writeFile("log", "2\n"));
+    Files.move(writeFile("log", "2\n3\n"), rotated, StandardCopyOption.REPLACE_EXISTING);
+    Path current = writeFile("log", "4\n");
+
+    assertThatThrownBy(() -> sendFiles(current)).hasMessageContaining("has changed");
+    sendFiles(rotated, current);
+
+    assertThat(savedLines).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void linksAreOneFileAndACopyIsAnother() throws IOException {
+    Path file = writeFile("a", "1\n");
+    Path hardLink = Files.createLink(directory.resolve("b"), file);
+    sendFiles(file, hardLink, Files.createSymbolicLink(directory.resolve("c"), file));
+    sendFiles(hardLink);
+    sendFiles(file);
+    Files.delete(file);
+    sendFiles(hardLink);
+    assertThat(savedLines).hasSize(1);
+
+    sendFiles(Files.copy(hardLink, directory.resolve("d")));
+
+    assertThat(savedLines).hasSize(2);
+  }
+
+  @Test
+  void inputThatHasSentAFileTwiceKeepsItsNumbers() throws IOException {
+    Path file = writeFile("a", "1\n2\n");
+    Path link = Files.createLink(directory.resolve("b"), file);
+    sendSelection(createNumbering(), new InputSelector(List.of(file, link)).selectAll(), 0, 1);
+    sendDirectory(null, 3);
+    writeFile("c", "3\n");
+
+    sendDirectory(0L, ALL_LINES);
+
+    assertThat(savedLines).containsExactly("1", "2", "1", "2", "3");
+  }
+
+  @Test
+  void filesOutliveTheInputsThatSentThem() throws IOException {
+    int fileCount = ProducerInputs.MAX_INPUT_COUNT + 10;
+    for (int index = 0; index < fileCount; index++) {
+      sendFiles(writeFile("file-" + index, index + "\n"));
     }
 
-    assertThat(history.inputs())
-        .flatMap(input -> input.files().skipped())
-        .hasSizeLessThan(2 * fileCount);
+    sendDirectory(null, ALL_LINES);
+    sendFiles(directory.resolve("file-0"));
+    sendDirectory(null, ALL_LINES);
+
+    assertThat(savedLines).hasSize(fileCount);
   }
 
   @Test
-  void interruptedInputIsContinuedWithoutTheFilesThatItSkipped() {
-    sendDirectory(1, true);
-    sendDirectory(2, false);
+  void fileThatMayHaveBeenForgottenIsRefused() throws IOException {
+    Path oldest =
+        Files.setLastModifiedTime(writeFile("oldest", "first\n"), FileTime.fromMillis(1000));
+    sendFiles(oldest);
+    Path[] files = new Path[8000];
+    for (int index = 0; index < files.length; index++) {
+      files[index] =
+          Files.setLastModifiedTime(
+              writeFile("x".repeat(245) + index, index + "\n"), FileTime.fromMillis(2000 + index));
+    }
+    sendFiles(files);
+    Path recent = writeFile("recent", "last\n");
 
-    assertThat(selectDirectory(3).skipSentFiles(history.inputs(), 1L).getSentPaths())
-        .containsExactly(Path.of("2"), Path.of("3"));
-    assertThatThrownBy(() -> selectDirectory(3).checkNotInterrupted(history.inputs()))
-        .hasMessageContaining("interrupted input from sequence number 1");
+    assertThatThrownBy(() -> sendFiles(oldest, recent))
+        .hasMessageContainingAll("no longer remembers", "--new-input");
+    sendFiles(files[files.length - 1], recent);
+
+    assertThat(savedLines).hasSize(files.length + 2);
   }
 
   @Test
-  void continuationSkipsOnlyTheFilesOfEarlierInputsThatItHasNotSent() {
-    var inputs =
-        List.of(
-            createInput(0, true, 1L, 2L),
-            createInput(10, false, 2L, 3L),
-            createInput(20, true, 4L));
+  void continuationSkipsWhatTheInterruptedInputSkipped() throws IOException {
+    sendFiles(writeFile("a", "1\n"), writeFile("b", "2\n"));
+    writeFile("b", "2\n3\nmistake\n");
+    sendDirectory(null, 1);
+    writeFile("b", "2\n3\n4\n");
+    assertThatThrownBy(() -> sendDirectory(null, ALL_LINES))
+        .hasMessageContaining("--first-sequence 2");
 
-    assertThat(selectDirectory(4).skipSentFiles(inputs, 10L).getSentPaths())
-        .containsExactly(Path.of("2"), Path.of("3"), Path.of("4"));
-    assertThat(selectDirectory(4).skipSentFiles(inputs, 0L).getSentPaths()).hasSize(4);
+    sendDirectory(2L, ALL_LINES);
+    sendFiles(writeFile("b", "2\n3\n4\n5\n"));
+
+    assertThat(savedLines).containsExactly("1", "2", "3", "4", "5");
   }
 
   @Test
-  void continuationOfAnEarlierReleaseSkipsFilesOnlyIfItsSingleFileIsSelected() {
-    var complete = new ProducerInputs.Input(1L, 0, true, 0, List.of(), null);
-    var directory = new ProducerInputs.Input(99L, 10, false, 0, List.of(), null);
-    var singleFile = new ProducerInputs.Input(2L, 10, false, 0, List.of(), null);
+  void fileOfAnAbandonedInputIsRefusedUnderAnyName() throws IOException {
+    Path file = writeFile("a", "1\n2\n");
+    sendDirectory(null, 1);
+    sendSelection(
+        createNumbering(),
+        new InputSelector(List.of(writeFile("b", "3\n"))).selectAll(),
+        1,
+        ALL_LINES);
+    Files.writeString(Files.move(file, directory.resolve("c")), "4\n", APPEND);
 
-    assertThat(selectDirectory(2).skipSentFiles(List.of(complete, directory), 10L).getSentPaths())
-        .containsExactly(Path.of("1"), Path.of("2"));
-    assertThat(selectDirectory(2).skipSentFiles(List.of(complete, singleFile), 10L).getSentPaths())
-        .containsExactly(Path.of("2"));
+    assertThatThrownBy(() -> sendDirectory(null, ALL_LINES))
+        .hasMessageContaining("interrupted input from sequence number 0");
   }
 
   @Test
-  void linkedFileIsSentOnceUnlessTheRepeatedInputHasSentItTwice() {
-    var all =
-        new InputSelection(
-            List.of(Path.of("day"), Path.of("latest")),
-            new InputFiles.Fingerprints(100, List.of(1L, 1L)),
-            Set.of());
+  void fileOfAnEarlierReleaseIsRecognizedAfterItHasGrown() throws IOException {
+    long grown = FileSummary.summarizeFile(writeFile("a", "1\n")).getFingerprint();
+    long skipped = FileSummary.summarizeFile(writeFile("b", "2")).getFingerprint();
+    setLegacyHistory(
+        2,
+        new Input(
+            7L, 1, true, 0, List.of(), new FileSet(List.of(grown), List.of(skipped), false, null)));
 
-    InputSelection selection = all.skipSentFiles(List.of(), null);
+    sendFiles(writeFile("a", "1\n3\n"), writeFile("b", "2\n4\n"));
 
-    assertThat(selection.getSentPaths()).containsExactly(Path.of("day"));
-    assertThat(selection.getFileSet().sent()).containsExactly(1L);
-    assertThat(all.skipSentFiles(List.of(createInput(0, false, 1L)), null).getSentPaths())
-        .hasSize(1);
-    assertThat(all.skipSentFiles(List.of(createInput(0, false, 1L, 1L)), null).getSentPaths())
-        .hasSize(2);
+    assertThat(savedLines).containsExactly("1", "2", "3", "4");
   }
 
-  private static ProducerInputs.Input createInput(
-      long firstSequence, boolean isComplete, Long... sentFiles) {
-    return new ProducerInputs.Input(
-        100 + firstSequence,
-        firstSequence,
-        isComplete,
-        0,
-        List.of(),
-        new ProducerInputs.FileSet(List.of(sentFiles), List.of(), false));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuationOfAnEarlierReleaseSkipsFilesOnlyIfItsSingleFileIsSelected(boolean isSingleFile)
+      throws IOException {
+    long complete = FileSummary.summarizeFile(writeFile("a", "1\n")).getFingerprint();
+    long interrupted = FileSummary.summarizeFile(writeFile("b", "2\n3\n")).getFingerprint();
+    setLegacyHistory(
+        2,
+        new Input(complete, 0, true, 0, List.of()),
+        new Input(isSingleFile ? interrupted : 99, 1, false, 0, List.of()));
+
+    InputSelection selection =
+        new InputSelector(InputFiles.listFiles(directory)).selectUnsent(createNumbering(), 1L);
+
+    assertThat(selection.getFileCount()).isEqualTo(isSingleFile ? 1 : 2);
   }
 
   @Test
-  void commandThatSavesNothingKeepsItsSkippedFilesInAFullHistory() {
-    int fileCount = ProducerInputs.MAX_INPUT_COUNT;
-    history =
-        new InputHistory(
-            0,
-            LongStream.range(0, fileCount)
-                .mapToObj(index -> createInput(index, true, index + 1))
-                .toList(),
-            false);
-    var codec = RecordCodec.of(InputHistory.class);
-    var attempt = new ProducerInputs.Attempt(fileCount, SealMap.EMPTY, null);
+  void inputOfAnEarlierReleaseIsFoundByItsAlias() throws IOException {
+    Path file = Files.writeString(Path.of(URI.create(directory.toUri() + "M%FCller")), "1\n");
+    long alias = FileSummary.computeLocaleFingerprint(List.of(FileSummary.summarizeFile(file)));
+    setLegacyHistory(1, new Input(alias, 0, true, 0, List.of()));
 
-    for (int count : List.of(fileCount, fileCount, 1, 0, fileCount)) {
-      var numbering =
-          new InputNumbering(
-              history, fileCount, changed -> history = codec.decode(codec.encode(changed)));
-      InputSelection selection = selectDirectory(count).skipSentFiles(numbering.getInputs(), null);
-      assertThat(selection.getSentPaths()).isEmpty();
-      numbering.completeInput(
-          numbering.beginInput(
-              selection.getFingerprint(), selection.getFileSet(), fileCount, 0, attempt));
+    sendFiles(file, writeFile("b", "2\n"));
+
+    assertThat(savedLines).containsExactly("1", "2");
+  }
+
+  @Test
+  void growthIsFoundInAnyHashedPart() throws IOException {
+    String line = "x".repeat((1 << 20) - 1) + "\n";
+    for (int lineCount : List.of(7, 8, 9, 17)) {
+      sendFiles(writeFile("a", line.repeat(lineCount)));
+      assertThat(savedLines.size()).isEqualTo(lineCount);
     }
   }
 
   @Test
-  void inputOfAnEarlierReleaseIsFoundByItsAlias() {
-    var stored = new ProducerInputs.Input(7L, 0, true, 0, List.of(), null);
-    var selection =
-        new InputSelection(
-            List.of(Path.of("1"), Path.of("2")),
-            new InputFiles.Fingerprints(3, List.of(1L, 2L), Map.of(7L, 1L)),
-            Set.of());
+  void refusesMoreFilesThanItCanRemember() throws IOException {
+    List<Path> paths = Collections.nCopies(InputSelection.MAX_FILE_COUNT + 1, writeFile("a", ""));
 
-    var migrated = selection.migrateFingerprints(new InputHistory(1, List.of(stored), false));
-
-    assertThat(selection.skipSentFiles(migrated.inputs(), null).getSentPaths())
-        .containsExactly(Path.of("2"));
-  }
-
-  @Test
-  void refusesMoreFilesThanItCanRemember() {
-    assertThatThrownBy(() -> sendDirectory(InputSelection.MAX_FILE_COUNT + 1, true))
+    assertThatThrownBy(() -> runCommand(paths, null, ALL_LINES))
         .hasMessageContaining("--new-input");
   }
 
-  private static InputSelection selectDirectory(int fileCount) {
-    List<Long> files = LongStream.rangeClosed(1, fileCount).boxed().toList();
-    return new InputSelection(
-        files.stream().map(file -> Path.of("" + file)).toList(),
-        new InputFiles.Fingerprints(-fileCount, files),
-        Set.of());
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
   }
 
-  private List<Path> sendDirectory(int fileCount, boolean isComplete) {
-    var numbering = new InputNumbering(history, nextSequence, changed -> history = changed);
-    InputSelection selection =
-        selectDirectory(fileCount).skipSentFiles(numbering.getInputs(), null);
-    var attempt = new ProducerInputs.Attempt(nextSequence, SealMap.EMPTY, null);
-    var input =
-        numbering.beginInput(
-            selection.getFingerprint(), selection.getFileSet(), nextSequence++, 0, attempt);
-    if (isComplete) {
-      numbering.completeInput(input);
+  private void setLegacyHistory(int lineCount, Input... inputs) {
+    IntStream.rangeClosed(1, lineCount).forEach(line -> savedLines.add("" + line));
+    history = new InputHistory(1, List.of(inputs), false);
+  }
+
+  private InputNumbering createNumbering() {
+    return new InputNumbering(
+        history, savedLines.size(), changed -> history = CODEC.decode(CODEC.encode(changed)));
+  }
+
+  private void sendFiles(Path... files) throws IOException {
+    runCommand(List.of(files), null, ALL_LINES);
+  }
+
+  private void sendDirectory(Long firstSequence, int maxLineCount) throws IOException {
+    runCommand(InputFiles.listFiles(directory), firstSequence, maxLineCount);
+  }
+
+  private void runCommand(List<Path> files, Long firstSequence, int maxLineCount)
+      throws IOException {
+    InputSelector selector = new InputSelector(files);
+    history = selector.migrateFingerprints(history);
+    InputNumbering numbering = createNumbering();
+    Input interrupted = firstSequence == null ? numbering.findResumableInput() : null;
+    InputSelection rest = interrupted == null ? null : selector.findLinesOf(interrupted, numbering);
+    if (rest == null || sendSelection(numbering, rest, interrupted.firstSequence(), maxLineCount)) {
+      long sequence =
+          firstSequence != null
+              ? firstSequence
+              : numbering.findFirstSequence(selector.selectAll().fingerprint(), savedLines.size());
+      sendSelection(
+          numbering, selector.selectUnsent(numbering, firstSequence), sequence, maxLineCount);
     }
-    return selection.getSentPaths();
+  }
+
+  /** Returns false if the input is interrupted, after {@code maxLineCount} lines. */
+  private boolean sendSelection(
+      InputNumbering numbering, InputSelection selection, long firstSequence, int maxLineCount)
+      throws IOException {
+    Attempt attempt = new Attempt(savedLines.size(), SealMap.EMPTY, null);
+    Input input =
+        numbering.beginInput(
+            selection.fingerprint(), selection.getFileSet(), firstSequence, 0, attempt);
+    int sequence = (int) firstSequence;
+    for (InputSelection.Part part : selection.parts()) {
+      try (var stream = part.openStream()) {
+        for (String line :
+            new String(stream.readAllBytes()).lines().skip(part.skippedLineCount()).toList()) {
+          if (sequence - firstSequence == maxLineCount) {
+            return false;
+          }
+          if (sequence == savedLines.size()) {
+            savedLines.add(line);
+          }
+          assertThat(line).as("a retry").isEqualTo(savedLines.get(sequence++));
+        }
+      }
+    }
+    numbering.recordFiles(
+        input,
+        selection,
+        Collections.nCopies(selection.getFileCount(), LastRecord.VALID),
+        savedLines.size());
+    numbering.completeInput(input);
+    return true;
   }
 }

@@ -161,7 +161,8 @@ public final class ProducerService {
         new InputHistory(
             stored.revision(),
             stored.inputs(),
-            stored.writerId() != 0 && stored.lastSequence() == state.lastSequence()),
+            stored.writerId() != 0 && stored.lastSequence() == state.lastSequence(),
+            stored.knownFiles()),
         stored.externalInput());
   }
 
@@ -193,7 +194,8 @@ public final class ProducerService {
                   log.baseState().lastSequence(),
                   history.inputs(),
                   stored.owner(),
-                  stored.externalInput()));
+                  stored.externalInput(),
+                  history.knownFiles()));
     } else if (history.revision() != stored.revision()
         || !history.inputs().equals(stored.inputs())) {
       throw new ControlException(

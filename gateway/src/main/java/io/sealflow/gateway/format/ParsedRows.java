@@ -87,6 +87,22 @@ public record ParsedRows(
         formerMisspellings.stream().filter(row -> !rejectedLines.contains(row.line)).toList());
   }
 
+  /** Returns the records after the first {@code lineCount} lines, whose lines count from 1. */
+  public ParsedRows skipLines(long lineCount) {
+    if (lineCount == 0) {
+      return this;
+    }
+    int firstRow = (int) Arrays.stream(lines).filter(line -> line <= lineCount).count();
+    return new ParsedRows(
+            batch.slice(firstRow, lines.length),
+            Arrays.copyOfRange(lines, firstRow, lines.length),
+            rejections.stream().filter(row -> row.line > lineCount).toList(),
+            surplusRows.stream().filter(row -> row.line > lineCount).toList(),
+            headerViolation,
+            formerMisspellings.stream().filter(row -> row.line > lineCount).toList())
+        .shiftLines(-lineCount);
+  }
+
   /** Returns the same records with {@code lineCount} added to every line number. */
   ParsedRows shiftLines(long lineCount) {
     return new ParsedRows(

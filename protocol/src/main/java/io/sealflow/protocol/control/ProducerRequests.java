@@ -2,6 +2,7 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.metadata.KnownFiles;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.wire.MessageCatalog;
@@ -62,7 +63,12 @@ public final class ProducerRequests implements MessageCatalog {
    * @param isResumable whether the name has sent nothing but the last input since that began; known
    *     once a later session has opened
    */
-  public record InputHistory(long revision, List<Input> inputs, boolean isResumable) {}
+  public record InputHistory(
+      long revision, List<Input> inputs, boolean isResumable, KnownFiles knownFiles) {
+    public InputHistory(long revision, List<Input> inputs, boolean isResumable) {
+      this(revision, inputs, isResumable, KnownFiles.EMPTY);
+    }
+  }
 
   /**
    * Replaces the history of a name with an open session. Fails with CONFLICT if either is outdated.

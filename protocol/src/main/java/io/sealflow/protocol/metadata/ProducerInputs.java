@@ -4,6 +4,8 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,14 @@ public record ProducerInputs(
     long lastSequence,
     List<Input> inputs,
     @SinceRevision(3) @Nullable String owner,
-    @SinceRevision(3) @Nullable ExternalInput externalInput)
+    @SinceRevision(3) @Nullable ExternalInput externalInput,
+    @SinceRevision(4) KnownFiles knownFiles)
     implements MetadataRecord {
   public static final int MAX_INPUT_COUNT = 256;
+
+  public ProducerInputs {
+    knownFiles = Objects.requireNonNullElse(knownFiles, KnownFiles.EMPTY);
+  }
 
   /**
    * An input such as a Kafka topic. A {@code name} has one {@code id} at a time, and a new one once
@@ -77,6 +84,21 @@ public record ProducerInputs(
       this(fingerprint, firstSequence, isComplete, startMillis, attempts, null);
     }
 
+    /** Returns whether its files are known only by their fingerprints. */
+    public boolean precedesKnownFiles() {
+      return files == null ? fingerprint != null : files.parts == null;
+    }
+
+    /** Releases before 25aab069 stored no files, but an input of one file has its fingerprint. */
+    public List<Long> getSentFingerprints() {
+      if (files != null) { return files.sent; }
+return fingerprint == null ? List.of() : List.of(fingerprint);
+    }
+
+    public List<FilePart> getParts() {
+      return files == null || files.parts == null ? List.of() : files.parts;
+    }
+
     public Input withEndSequence(@Nullable Long sequence) {
       return new Input(
           fingerprint, firstSequence, isComplete, startMillis, attempts, files, sequence);
@@ -86,11 +108,20 @@ public record ProducerInputs(
   /**
    * The fingerprints of an input's single files.
    *
-   * @param skipped those that an earlier input had sent completely; omits those that a later input
-   *     has skipped too
+   * @param skipped those that an earlier input had sent completely; only release 25aab069 lists
+   *     them
    * @param isFromEarlierRelease whether a release that stored no files began the input
+   * @param parts one for each of {@code sent}; once the input is complete, only those that skip
+   *     lines. Null if a release without {@link KnownFiles} began the input
    */
-  public record FileSet(List<Long> sent, List<Long> skipped, boolean isFromEarlierRelease) {}
+  public record FileSet(
+      List<Long> sent,
+      List<Long> skipped,
+      boolean isFromEarlierRelease,
+      @SinceRevision(4) @Nullable List<FilePart> parts) {}
+
+  /** The lines of one file that an input sends: all of {@code contents} but the first ones. */
+  public record FilePart(long pathHash, KnownFiles.Contents contents, long skippedLineCount) {}
 
   /**
    * One session that has sent new lines of an input. With the lines, it determines which were late.
@@ -106,18 +137,26 @@ public record ProducerInputs(
     ProducerInputs stored = metadata.getRecord(getKey(source, producer), ProducerInputs.class);
     return stored == null
         ? new ProducerInputs(
-            source, producer, 0, 0, ProducerState.NO_SEQUENCE, List.of(), null, null)
+            source,
+            producer,
+            0,
+            0,
+            ProducerState.NO_SEQUENCE,
+            List.of(),
+            null,
+            null,
+            KnownFiles.EMPTY)
         : stored;
   }
 
   public ProducerInputs withLastSequence(long sequence) {
     return new ProducerInputs(
-        source, producer, revision, writerId, sequence, inputs, owner, externalInput);
+        source, producer, revision, writerId, sequence, inputs, owner, externalInput, knownFiles);
   }
 
   public ProducerInputs withOwner(@Nullable String newOwner, @Nullable ExternalInput input) {
     return new ProducerInputs(
-        source, producer, revision, writerId, lastSequence, inputs, newOwner, input);
+        source, producer, revision, writerId, lastSequence, inputs, newOwner, input, knownFiles);
   }
 
   public static RecordKey getKey(int source, String producer) {
