@@ -6,10 +6,12 @@
 
 **Cause.** The range ended at the successor of the bound's encoding. That lies below the keys that start with it, unless it has exactly 8 bytes.
 
-**Fix.** `BufferedProducer` extends such a bound with bytes of 0xff (`SealKey.extendToUpperBound`). Complete keys are unchanged.
+**First fix.** `BufferedProducer` extended such a bound with bytes of 0xff. An independent, model-run test found that `AdminClient.sealSource` takes a `SealMap`, whose bounds nothing extended,
+and that a producer's ranges from `("x")` or `("x", 5)` to `("x")` threw.
 
-**Cost.** 8 bytes in the bound for each missing field.
+**Fix.** `KeyRange` computes the end for every caller: the bound's bytes plus one, with carry. The encoding is prefix-free, so that needs no field count, which the caller of `SealMap.ofRanges` may not have.
+
+**Rejected.** Using that end for the complete keys of producers too. It delimits the same keys, but stored marks end a key at its bytes plus a zero byte. A key that one producer had sealed before an upgrade
+and another after it would leave an empty interval unclosed for good. So a caller that knows the field count passes it, and its marks keep their bytes.
 
 **Test.** `SealMapTest.upperBoundOfAPrefixIncludesExactlyItsKeys`.
-
-**Still open.** An independent, model-run test of this fix found that `AdminClient.sealSource` takes a `SealMap`, whose bounds nothing extends. It also found that a producer's range from `("x")` to `("x")` throws. No fix was tried. `admin-prefix-range-omits-last-key` is expected to fail.

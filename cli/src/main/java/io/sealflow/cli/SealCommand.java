@@ -72,7 +72,10 @@ final class SealCommand implements Callable<Integer> {
       SealMap region =
           keys.isEmpty()
               ? SealMap.ofAllKeys(time)
-              : SealMap.ofRanges(parsedKeys.stream().map(KeyRange::of).toList(), time);
+              : SealMap.ofRanges(
+                  parsedKeys.stream().map(KeyRange::of).toList(),
+                  SealKeys.getKeyFields(source).size(),
+                  time);
       admin.sealSource(sourceName, region).join();
       long closedBefore =
           admin

@@ -157,12 +157,8 @@ final class BufferedProducer implements Producer {
           "the seal of source '" + source.name() + "' has no key field");
     }
     checkKeyTypes(seal, keyRanges);
-    int fieldCount = seal.keyFields().size();
-    List<KeyRange> extendedRanges =
-        keyRanges.stream()
-            .map(range -> new KeyRange(range.first(), range.last().extendToUpperBound(fieldCount)))
-            .toList();
-    return buffer.addSeal(roundDown(SealMap.ofRanges(extendedRanges, beforeMillis), seal));
+    return buffer.addSeal(
+        roundDown(SealMap.ofRanges(keyRanges, seal.keyFields().size(), beforeMillis), seal));
   }
 
   @Override
@@ -262,14 +258,8 @@ final class BufferedProducer implements Producer {
             .toList();
     for (KeyRange range : keyRanges) {
       for (SealKey key : List.of(range.first(), range.last())) {
-        int valueCount = key.types().size();
-        // The bound of a range may have only the leading values.
-        boolean mayBePrefix = valueCount == 0 || !range.first().equals(range.last());
-        if (!key.types()
-            .equals(
-                mayBePrefix
-                    ? expectedTypes.subList(0, Math.min(valueCount, expectedTypes.size()))
-                    : expectedTypes)) {
+        int valueCount = Math.min(key.types().size(), expectedTypes.size());
+        if (!key.types().equals(expectedTypes.subList(0, valueCount))) {
           throw new IllegalArgumentException(
               "the seal keys of source '%s' have the types %s, but a key in keyRanges has %s"
                   .formatted(source.name(), expectedTypes, key.types()));

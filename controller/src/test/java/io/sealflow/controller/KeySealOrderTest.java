@@ -119,7 +119,7 @@ class KeySealOrderTest {
     cluster.simulation.getNodes().forEach(SimulatedNode::restart);
     Producer successor = cluster.openProducer("0");
 
-    assertThat(successor.getSealedRegion()).isEqualTo(SealMap.ofRanges(keys, SealMap.CLOSED));
+    assertThat(successor.getSealedRegion()).isEqualTo(SealMap.ofRanges(keys, 1, SealMap.CLOSED));
     assertThatThrownBy(() -> cluster.waitFor(successor.send(List.of(getKey(0), 1L))))
         .hasMessageContaining("WINDOW_SEALED");
     cluster.waitFor(successor.send(List.of(getKey(5000), 1L)));
@@ -129,7 +129,7 @@ class KeySealOrderTest {
     long archivedOffset = getArchive(0).getEndOffset();
     cluster.waitFor(cluster.openProducer("1").sealAll());
     cluster.waitUntil(() -> getArchive(0).isEmpty());
-    SealMap expected = SealMap.ofRanges(keys, SealMap.CLOSED);
+    SealMap expected = SealMap.ofRanges(keys, 1, SealMap.CLOSED);
     cluster.waitUntil(() -> cluster.getClosedRegion().equals(expected));
     assertThat(cluster.getMetadata().getClosure(0).getOffset(0))
         .isGreaterThanOrEqualTo(archivedOffset);
@@ -148,9 +148,9 @@ class KeySealOrderTest {
 
     assertThat(getArchive(0).isEmpty()).isFalse();
     assertThat(cluster.openProducer("0").getSealedRegion())
-        .isEqualTo(SealMap.ofRanges(keys.subList(0, 2500), SealMap.CLOSED));
+        .isEqualTo(SealMap.ofRanges(keys.subList(0, 2500), 1, SealMap.CLOSED));
     assertThat(cluster.getClosedRegion())
-        .isEqualTo(SealMap.ofRanges(keys.subList(0, 1000), SealMap.CLOSED));
+        .isEqualTo(SealMap.ofRanges(keys.subList(0, 1000), 1, SealMap.CLOSED));
   }
 
   @Test
@@ -226,7 +226,7 @@ class KeySealOrderTest {
                 !(message instanceof LogMessages.TailReport report && report.log().index() == 0));
     for (String name : names.subList(1, 3)) {
       assertThat(cluster.openProducer(name).getSealedRegion())
-          .isEqualTo(SealMap.ofRanges(createKeys(0, 600), SealMap.CLOSED));
+          .isEqualTo(SealMap.ofRanges(createKeys(0, 600), 1, SealMap.CLOSED));
     }
   }
 
@@ -305,7 +305,7 @@ class KeySealOrderTest {
   }
 
   private void waitUntilClosed(List<KeyRange> keys) {
-    SealMap expected = SealMap.ofRanges(keys, SealMap.CLOSED);
+    SealMap expected = SealMap.ofRanges(keys, 1, SealMap.CLOSED);
     cluster.waitUntil(() -> cluster.getClosedRegion().equals(expected));
     cluster.waitUntil(() -> ArchivedMarkPage.getPages(cluster.getMetadata(), 0).isEmpty());
   }

@@ -77,7 +77,7 @@ class OversizedInputTest {
 
     producers.forEach(producer -> sealKeys(producer, keyCount, 1_000_000));
 
-    SealMap expected = SealMap.ofRanges(createKeys(keyCount, 1_000_000), SealMap.CLOSED);
+    SealMap expected = SealMap.ofRanges(createKeys(keyCount, 1_000_000), 1, SealMap.CLOSED);
     cluster.runForSeconds(40);
     assertThat(IntStream.range(0, sourceCount))
         .allMatch(source -> cluster.getMetadata().getClosure(source).region().covers(expected));
@@ -113,7 +113,8 @@ class OversizedInputTest {
     createKeys(12, 1_000_000)
         .forEach(
             key ->
-                writer.append(new LogEntry.Mark(SealMap.ofRanges(List.of(key), SealMap.CLOSED))));
+                writer.append(
+                    new LogEntry.Mark(SealMap.ofRanges(List.of(key), 1, SealMap.CLOSED))));
     cluster.runForSeconds(1);
 
     assertThat(writer.getCommittedOffset()).isEqualTo(5);

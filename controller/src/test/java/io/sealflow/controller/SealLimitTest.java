@@ -96,7 +96,7 @@ class SealLimitTest {
     cluster.waitFor(cluster.openProducer("1").sealAll());
     cluster.waitFor(restarted.seal(keys, SealMap.CLOSED));
     cluster.waitUntil(
-        () -> cluster.getClosedRegion().equals(SealMap.ofRanges(keys, SealMap.CLOSED)));
+        () -> cluster.getClosedRegion().equals(SealMap.ofRanges(keys, 1, SealMap.CLOSED)));
   }
 
   @Test

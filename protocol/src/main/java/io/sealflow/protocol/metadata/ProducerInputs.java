@@ -5,7 +5,6 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +90,10 @@ public record ProducerInputs(
 
     /** Releases before 25aab069 stored no files, but an input of one file has its fingerprint. */
     public List<Long> getSentFingerprints() {
-      if (files != null) { return files.sent; }
-return fingerprint == null ? List.of() : List.of(fingerprint);
+      if (files != null) {
+        return files.sent;
+      }
+      return fingerprint == null ? List.of() : List.of(fingerprint);
     }
 
     public List<FilePart> getParts() {

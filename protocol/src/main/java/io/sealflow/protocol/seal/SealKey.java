@@ -83,28 +83,24 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
   }
 
   /**
-   * Returns the inclusive upper bound of the keys of {@code fieldCount} values that start with the
-   * values of this key. That is this key if it is complete, or if its types are unknown.
+   * Returns the least bound above all keys that start with the values of this key, or null if there
+   * is none. A key whose types are unknown counts as complete.
    */
-  public SealKey extendToUpperBound(int fieldCount) {
-    if (types.isEmpty() || types.size() >= fieldCount) {
-      return this;
+  @Nullable SealKey getPrefixSuccessor() {
+    if (types.isEmpty()) {
+      return getSuccessor();
     }
     byte[] bytes =
         ByteBuffer.allocate(Long.BYTES + tail.length)
             .putLong(head ^ Long.MIN_VALUE)
             .put(tail)
             .array();
-    int prefixLength = getUnpaddedLength(bytes);
-    if (prefixLength == Long.BYTES) {
-      // The successor is the next head, which is above all such keys and lets adjacent ranges
-      // merge.
-      return this;
+    for (int index = getUnpaddedLength(bytes) - 1; index >= 0; index--) {
+      if (++bytes[index] != 0) {
+        return ofBytes(Arrays.copyOf(bytes, index + 1), List.of());
+      }
     }
-    // No encoded value is above eight bytes of 0xff.
-    byte[] bound = Arrays.copyOf(bytes, prefixLength + (fieldCount - types.size()) * Long.BYTES);
-    Arrays.fill(bound, prefixLength, bound.length, (byte) 0xff);
-    return ofBytes(bound, List.of());
+    return null;
   }
 
   /** Returns the length of the values of {@code types} at the start of {@code bytes}. */

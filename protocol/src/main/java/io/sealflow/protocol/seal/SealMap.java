@@ -73,6 +73,11 @@ public final class SealMap {
 
   /** Returns the region of {@code ranges}, which may overlap, before {@code time}. */
   public static SealMap ofRanges(Collection<KeyRange> ranges, long time) {
+    return ofRanges(ranges, KeyRange.UNKNOWN_FIELD_COUNT, time);
+  }
+
+  /** As {@link #ofRanges(Collection, long)}, for keys that have {@code keyFieldCount} values. */
+  public static SealMap ofRanges(Collection<KeyRange> ranges, int keyFieldCount, long time) {
     List<KeyRange> sorted = new ArrayList<>(ranges);
     sorted.sort(Comparator.comparing(KeyRange::first));
     SealMapBuilder builder =
@@ -80,13 +85,12 @@ public final class SealMap {
     int index = 0;
     while (index < sorted.size()) {
       SealKey first = sorted.get(index).first();
-      SealKey last = first;
-      for (; index < sorted.size() && sorted.get(index).first().compareTo(last) <= 0; index++) {
-        SealKey candidate = sorted.get(index).last();
-        last = candidate.compareTo(last) > 0 ? candidate : last;
+      SealKey end = sorted.get(index++).getEnd(keyFieldCount);
+      for (; index < sorted.size() && KeyRange.isBelow(sorted.get(index).first(), end); index++) {
+        SealKey candidate = sorted.get(index).getEnd(keyFieldCount);
+        end = end != null && KeyRange.isBelow(end, candidate) ? candidate : end;
       }
       builder.addInterval(first.head(), first.tail(), time);
-      SealKey end = last.getSuccessor();
       if (end != null) {
         builder.addInterval(end.head(), end.tail(), OPEN);
       }

@@ -54,11 +54,26 @@ class SealMapTest {
       }
       int valueCount = 1 + random.nextInt(3);
       SealKey prefix = SealKey.ofValues(last.subList(0, valueCount));
-      KeyRange range = new KeyRange(SealKey.of(Long.MIN_VALUE), prefix.extendToUpperBound(3));
+      SealKey completeKey = SealKey.ofValues(key);
+      SealKey completeBound = SealKey.ofValues(last);
+      int order = SealKey.ofValues(key.subList(0, valueCount)).compareTo(prefix);
+      List<KeyRange> ranges =
+          List.of(
+              new KeyRange(SealKey.of(Long.MIN_VALUE), prefix),
+              KeyRange.of(prefix),
+              new KeyRange(completeBound, prefix));
 
-      assertThat(SealMap.ofRanges(List.of(range), 1000).getTime(SealKey.ofValues(key)) == 1000)
-          .as("key %s, bound %s", key, last.subList(0, valueCount))
-          .isEqualTo(SealKey.ofValues(key.subList(0, valueCount)).compareTo(prefix) <= 0);
+      for (int keyFieldCount : new int[] {3, KeyRange.UNKNOWN_FIELD_COUNT}) {
+        assertThat(ranges)
+            .map(
+                range ->
+                    SealMap.ofRanges(
+                        List.of(range, KeyRange.of(completeBound)), keyFieldCount, 1000))
+            .map(region -> region.getTime(completeKey) == 1000)
+            .as("key %s, bound %s", key, last.subList(0, valueCount))
+            .containsExactly(
+                order <= 0, order == 0, order == 0 && completeKey.compareTo(completeBound) >= 0);
+      }
     }
   }
 

@@ -44,7 +44,8 @@ final class EncodingSamples {
         new Scalars(true, Long.MIN_VALUE, -1.5, List.of(7L, 0.25), "é", new int[] {-1, 300});
     SealMap region =
         SealMap.ofRanges(List.of(KeyRange.of(3, 9), KeyRange.of(1000, 1L << 40)), 5000)
-            .union(SealMap.ofRanges(List.of(KeyRange.of(SealKey.ofValues(List.of("a", 2L)))), 7000))
+            .union(
+                SealMap.ofRanges(List.of(KeyRange.of(SealKey.ofValues(List.of("a", 2L)))), 2, 7000))
             .union(SealMap.ofAllKeys(1000));
     return List.of(
         "scalars " + formatHex(RecordCodec.of(Scalars.class).encode(scalars)),
