@@ -60,4 +60,22 @@ that progress, promise 6, or the tolerance of an old disk.
 
 **Cost.** Under a `producer` credential only: a hash of each entry on each replica, up to 64 bytes to each peer, and two messages between replicas before a delivery. After a lost one, delivery waits for up to 200 ms. Throughput was not measured.
 
-**Test.** `DifferingEntriesTest`, and `RandomLogFaultTest` under restricted credentials. The Spin model does not cover the comparison.
+**Test.** `DifferingEntriesTest`, and `RandomLogFaultTest` under restricted credentials.
+
+## The third round: the log waits
+
+Of the three things above, progress was given up: a recovery ignores a restricted writer's end unless two intact replicas answer. Running the writer on an ingest node was not built, because that node's death would pause its producers.
+One dead node still pauses nothing. Once it is a non-voter, after about 5 s, a restart of another blocks nothing either.
+
+Removing that rule closed only one of four paths. `restricted_log.pml` has a counterexample for each, and holds with all fixes (7.4 million states).
+
+| Path | Fix |
+|---|---|
+| A false end, with one replica absent and one empty | Wait for the absent one |
+| An empty replica copied the third entry once all *live* peers had answered, also in a closed segment | All peers must answer, after their fence (`CopyAdmission`) |
+| A comparison was kept in memory. After a power loss and a lost disk, nothing told the served entry from the third, although all replicas answered | Two replicas sync their comparison before the entry is served |
+| A segment was closed on one replica's comparison, and that replica lost its disk | It copies nothing while its peers differ |
+
+**Cost.** Under a `producer` credential, a delivery waits for one more group commit; an acknowledgement does not. The comparison is a journal record of its own with 16 bytes, because the attachment holds the producer's whole state.
+The sync could be omitted when all voters' hashes are equal, since no other entry exists then. That was not built, and throughput was not measured.
+The last row waits for good, which needs a faulty client, an absent node and then a lost disk.

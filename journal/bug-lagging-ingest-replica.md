@@ -19,4 +19,6 @@ Only the writer then vouches for a second copy. Two options were rejected. Endin
 adds an fsync to every delivery, and still misses the entries that were acknowledged just before the crash.
 Without a controller leader, or if only the writer has lost the replica, they do wait for the fetch. The one stall of 30 s that was seen earlier remains unexplained.
 
+**Since** the [third round](bug-differing-entries.md#the-third-round-the-log-waits), the rule again needs two replicas that have not restarted. Otherwise the log waits for the dead one, on purpose.
+
 **Test.** `LaggingReplicaTest`.

@@ -7,7 +7,7 @@
 
    Each of these macros removes one safeguard, and must produce a counterexample:
    Faults: TRUST_RESTARTED TRUST_NON_VOTER TRUST_ONE_OF_THREE NON_VOTER_ACKNOWLEDGES
-   Faults: DEMOTE_KEPT_NODE END_AT_KEEPING_ROLL IGNORE_CLAIMED_END
+   Faults: DEMOTE_KEPT_NODE END_AT_KEEPING_ROLL
    Variants: LOSSY_NODE=0 LOSSY_NODE=2 */
 #ifndef LOSSY_NODE
 #define LOSSY_NODE 0
@@ -55,12 +55,6 @@ bool is_recovering, is_trusted[3], has_target[3];
 #define IS_TRUSTED(n) (!has_restarted[segment * 3 + n])
 #else
 #define IS_TRUSTED(n) (IS_VOTER(n, segment) && !has_restarted[segment * 3 + n])
-#endif
-#define REPORT_COUNT ((reported_offset[0] != NONE) + (reported_offset[1] != NONE) + (reported_offset[2] != NONE))
-#ifdef IGNORE_CLAIMED_END
-#define REACHES_CLAIM true
-#else
-#define REACHES_CLAIM (MAX(REPORTED(0), MAX(REPORTED(1), REPORTED(2))) >= final_roll_offset)
 #endif
 #ifdef TRUST_ONE_OF_THREE
 #define MIN_TRUSTED_COUNT 1
@@ -146,11 +140,6 @@ active proctype run_log() {
        record_end(target_offset) }
   :: d_step { is_recovering && end_offset == NONE && writer_segment == segment &&
        final_roll_offset != NONE -> record_end(final_roll_offset) }
-/* A restricted writer's offset only lets two untrusted tails determine the target. */
-  :: d_step { end_offset == NONE && target_offset == NONE && writer_segment == segment &&
-       final_roll_offset != NONE && REPORT_COUNT >= 2 && REACHES_CLAIM ->
-       target_offset = MAX(REPORTED(0), MAX(REPORTED(1), REPORTED(2)));
-       for (index : 0 .. 2) { reported_offset[index] = NONE; is_trusted[index] = false }; index = 0 }
 #ifdef END_AT_KEEPING_ROLL
   :: d_step { is_recovering && end_offset == NONE && writer_segment == segment &&
        keeping_roll_offset != NONE -> record_end(keeping_roll_offset) }

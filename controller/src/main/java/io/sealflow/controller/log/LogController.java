@@ -347,7 +347,7 @@ final class LogController {
 
   /**
    * A live writer knows what it has committed, so its log need not wait for absent replicas. The
-   * replicas must hold the entries that a restricted one names.
+   * offset of a restricted one may be false, so it only spares its own entries a copy.
    */
   private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
     LogRecovery.Blockage blockage = blocked.getBlockage();
@@ -357,16 +357,13 @@ final class LogController {
       if (waiting.hasFinalOffset(log, getAwaitedOffset())) {
         RollLog roll = requireNonNull(waiting.roll());
         if (!waiting.isTrusted()) {
-          // An absent replica may have served the entries that it has reported.
-          restrictedEndOffset = Math.max(roll.endOffset(), admission.getCommittedOffset(id));
+          restrictedEndOffset = roll.endOffset();
         } else if (lacksReplicas) {
           return new LogRecovery.Result(roll.endOffset(), getEndState(log, roll));
         }
       }
     }
-    if (lacksReplicas && restrictedEndOffset != Long.MAX_VALUE) {
-      blocked.setClaimedEndOffset(restrictedEndOffset);
-    }
+
     return blocked.findComparedEnd(restrictedEndOffset);
   }
 

@@ -71,7 +71,7 @@ final class LogRecovery {
   private long lastProgressNanos;
   private long attemptStartNanos;
   private int attemptCount;
-  private long claimedEndOffset = Long.MAX_VALUE;
+
   private @Nullable Blockage blockage;
   private boolean hasSentUpdates;
 
@@ -99,14 +99,6 @@ final class LogRecovery {
 
   long getEpoch() {
     return log.epoch();
-  }
-
-  /**
-   * Takes note that a restricted writer says it has committed nothing beyond {@code offset}. Any
-   * two tails then suffice, provided that one of them reaches it.
-   */
-  void setClaimedEndOffset(long offset) {
-    claimedEndOffset = offset;
   }
 
   /** Returns why the last attempt has failed, or null if none has. */
@@ -180,12 +172,14 @@ final class LogRecovery {
   /**
    * Returns the end of a restricted writer's compared entries if one replica is absent and the log
    * may end there, or null. Those entries are durable on two replicas, and include all served ones.
-   * Later ones are discarded if the writer has not committed them, or has sent differing ones.
+   * Later ones are discarded if the writer has not committed them, or has sent differing ones. Both
+   * reports must be trusted: the absent replica may have served more together with a lost disk.
    *
    * @param writerEndOffset the writer's final committed offset, or {@link Long#MAX_VALUE}
    */
   @Nullable Result findComparedEnd(long writerEndOffset) {
     if (reports.size() != QUORUM
+        || countTrustedReports() < QUORUM
         || loop.getMonotonicNanos() - attemptStartNanos < REPORT_TIMEOUT_NANOS) {
       return null;
     }
@@ -196,7 +190,6 @@ final class LogRecovery {
     TailReport leading = sorted.getLast();
     long endOffset = leading.comparedOffset();
     if (endOffset < minEndOffset
-        || !coversUntrustedTails(endOffset)
         || sorted.stream().anyMatch(report -> report.committedOffset() > endOffset)
         || (endOffset < writerEndOffset && !hasDifferingEntry(sorted.getFirst(), leading))) {
       return null;
@@ -205,19 +198,6 @@ final class LogRecovery {
       return new Result(endOffset, leading.firstUncompared().precedingState());
     }
     return endOffset == leading.tailOffset() ? new Result(endOffset, leading.state()) : null;
-  }
-
-  /**
-   * A restarted replica has forgotten its last comparisons, so none of its entries is discarded.
-   * Its disk may also be old, so the absent replica first gets the time of one attempt to answer.
-   */
-  private boolean coversUntrustedTails(long endOffset) {
-    boolean hasTimedOut =
-        attemptCount > 0 || loop.getMonotonicNanos() - attemptStartNanos >= ATTEMPT_TIMEOUT_NANOS;
-    return segment.replicas().stream()
-        .filter(replica -> !hasTrustedReport(replica))
-        .map(replica -> reports.get(replica.nodeId()))
-        .allMatch(report -> report == null || (hasTimedOut && report.tailOffset() <= endOffset));
   }
 
   private static boolean hasDifferingEntry(TailReport first, TailReport second) {
@@ -232,22 +212,12 @@ final class LogRecovery {
     return report != null && report.incarnation() == replica.incarnation() && !report.isShortened();
   }
 
-  private boolean hasClaimedEntries() {
-    return reports.size() >= QUORUM
-        && reports.values().stream().anyMatch(report -> report.tailOffset() >= claimedEndOffset);
+  private long countTrustedReports() {
+    return segment.replicas().stream().filter(this::hasTrustedReport).count();
   }
 
   private boolean hasEnoughReports() {
-    List<Replica> voters = segment.replicas().stream().filter(Replica::isVoter).toList();
-    int trustedCount = 0;
-    for (Replica replica : voters) {
-      if (hasTrustedReport(replica)) {
-        trustedCount++;
-      }
-    }
-    return trustedCount > voters.size() - QUORUM
-        || voters.stream().map(Replica::nodeId).allMatch(reports::containsKey)
-        || hasClaimedEntries();
+    return segment.isCoveredBy(reports.keySet(), countTrustedReports());
   }
 
   private void sendUpdates() {

@@ -72,6 +72,41 @@ class DifferingEntriesTest {
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
   }
 
+  /** The replica that loses its disk and the one that loses power have served the id 8. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, false",
+    "0, 2, false",
+    "1, 0, false",
+    "2, 1, false",
+    "0, 1, true",
+    "1, 2, true"
+  })
+  void servedEntrySurvivesALostDiskBesideAnotherFault(int emptyId, int holderId, boolean isClosed) {
+    openLog(1);
+    int differingId = 3 - emptyId - holderId;
+    appendEntry(differingId, 0, createEvent(0, 7, 100), 1);
+    cluster.runFor(20);
+    cluster.ingestNodes.get(differingId).crash();
+    appendEntry(emptyId, 0, createEvent(0, 8, 100), 1);
+    appendEntry(holderId, 0, createEvent(0, 8, 100), 1);
+    cluster.runUntil(() -> cluster.getServedIds(FIRST_LOG).contains(8L));
+    if (isClosed) {
+      cluster.openProducer();
+    }
+
+    cluster.ingestNodes.get(holderId).losePower();
+    cluster.ingestNodes.get(emptyId).getDisk().wipe();
+    cluster.ingestNodes.get(emptyId).restart();
+    cluster.ingestNodes.get(differingId).restart();
+    cluster.runFor(15_000);
+    cluster.ingestNodes.get(holderId).restart();
+
+    cluster.openProducer();
+cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 1));
+assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
+  }
+
   @Test
   void entryOnOneReplicaIsNotServedAlthoughItsWriterCallsItCommitted() {
     openLog(1);

@@ -55,7 +55,7 @@ class FalseOffsetTest {
   }
 
   @Test
-  void trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas() {
+  void recoveryBesideARestartedReplicaWaitsForTheAbsentOne() {
     Producer producer = cluster.openProducer(process);
     cluster.await(producer.send(List.of(0, 100, 1)));
     cluster.runFor(100);
@@ -63,14 +63,25 @@ class FalseOffsetTest {
     cluster.ingestNodes.get(2).crash();
     cluster.ingestNodes.get(1).getDisk().wipe();
     cluster.ingestNodes.get(1).restart();
-    cluster.await(producer.send(List.of(1, 100, 1)));
+
+    var acknowledgement = producer.send(List.of(1, 100, 1));
+    cluster.runFor(10_000);
+    assertThat(acknowledgement).isNotDone();
+    assertThat(cluster.await(cluster.createAdmin().getBlockedLogs()).logs())
+        .singleElement()
+        .asString()
+        .contains("the nodes [2] do not answer");
+
+    cluster.ingestNodes.get(2).restart();
+    cluster.await(acknowledgement);
     cluster.runFor(1000);
 
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
   }
 
-  @Test
-  void rollCannotWithdrawAnEntryThatAReplicaHasReportedAsCommitted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollCannotWithdrawAServedEntry(boolean changesLeader) {
     SimulatedClient writer = cluster.simulation.addClient(new Principal(Role.PRODUCER, "*"));
     Producer producer = cluster.openProducer(writer);
     cluster.ingestNodes.get(2).crash();
@@ -83,6 +94,9 @@ class FalseOffsetTest {
     cluster.ingestNodes.get(1).getDisk().wipe();
     cluster.ingestNodes.get(1).restart();
     cluster.ingestNodes.get(2).restart();
+    if (changesLeader) {
+      cluster.consensus.deposeLeader();
+    }
     Session session = new Session(FIRST_LOG, log.writerId(), log.getOpenSegment().number());
     CompletableFuture<OpenedSegment> reply = new CompletableFuture<>();
 

@@ -2,7 +2,6 @@ package io.sealflow.controller.log;
 
 import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.Producer;
 import io.sealflow.protocol.log.LogMessages;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LaggingReplicaTest {
   private final LogCluster cluster = new LogCluster(1, 3);
@@ -26,33 +26,50 @@ class LaggingReplicaTest {
     assertThat(acknowledgement).isCompleted();
   }
 
-  @Test
-  void restrictedRollSkipsTheGapOfARestartedReplica() {
+  /** The dead replica may have served entries that only it and a lost disk held. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restrictedRollWaitsForADeadReplicaIfAnotherHasRestarted(int restartedId) {
     CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
-    cluster.ingestNodes.get(2).losePower();
-    cluster.ingestNodes.get(2).restart();
-
-    cluster.runFor(10_000);
-    assertThat(acknowledgement).isCompleted();
-
+    cluster.ingestNodes.get(restartedId).losePower();
+    cluster.ingestNodes.get(restartedId).restart();
+cluster.runFor(10_000);
     cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
-    cluster.runFor(2000);
+    cluster.runFor(10_000);
+    assertThat(acknowledgement).isNotDone();
+
+    cluster.ingestNodes.get(1).getDisk().wipe();
+    cluster.ingestNodes.get(1).restart();
+    cluster.runFor(3000);
+
+    assertThat(acknowledgement).isCompleted();
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
   }
 
   @Test
-  void restrictedRollCopiesTheUncomparedEntriesOfARestartedReplica() {
-    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
-    cluster.ingestNodes.getFirst().losePower();
-    cluster.ingestNodes.getFirst().restart();
-    cluster.runFor(10_000);
-    boolean isAcknowledgedBeforeCopy = acknowledgement.isDone();
-    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+  void deadReplicaPausesNeitherARestrictedWriterNorItsReaders() {
+    Producer producer =
+        cluster.openProducer(
+            cluster.simulation.addClient(new Principal(Principal.Role.PRODUCER, "*")));
+    cluster.await(producer.send(List.of(0, 100, 1)));
+    cluster.ingestNodes.get(1).crash();
 
-    cluster.runFor(3000);
+    var acknowledgement = producer.send(List.of(1, 100, 1));
+    cluster.runFor(100);
+
     assertThat(acknowledgement).isCompleted();
     assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
-    assumeTrue(isAcknowledgedBeforeCopy, "expected failure: the roll waits for the copy");
+  }
+
+  @Test
+  void restartBlocksNoRestrictedLogOnceTheDeadReplicaIsANonVoter() {
+    cluster.await(sendBehindGap(Principal.Role.PRODUCER));
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.runFor(1000);
+    cluster.ingestNodes.getFirst().getDisk().wipe();
+    cluster.ingestNodes.getFirst().restart();
+
+    assertThat(cluster.openProducer().getLastSavedSequence()).isOne();
   }
 
   @Test

@@ -87,13 +87,18 @@ public final class LogMessages implements MessageCatalog {
    * What a replica knows of its entries of one epoch.
    *
    * @param comparedOffset the entries below it are a trusted writer's, or equal on two replicas
+   * @param confirmedOffset that of the replica's last {@link ComparedOffset}, or 0 after a fence
    * @param tailOffset the end of the validated entries if the epoch's segment is open, or else 0
    * @param isIntact whether a recovery would trust the replica's tail
    * @param isFenced whether the replica knows of a later epoch
    */
   public record CopyStatus(
-      long comparedOffset, long tailOffset, boolean isIntact, boolean isFenced) {
-    public static final CopyStatus NONE = new CopyStatus(0, 0, false, false);
+      long comparedOffset,
+      long confirmedOffset,
+      long tailOffset,
+      boolean isIntact,
+      boolean isFenced) {
+    public static final CopyStatus NONE = new CopyStatus(0, 0, 0, false, false);
   }
 
   /** The hashes of all logs from one replica node to another. */
@@ -109,7 +114,7 @@ public final class LogMessages implements MessageCatalog {
   @MessageType(id = 110)
   public record ComparedOffsets(List<ComparedOffset> offsets) implements Message {}
 
-  /** The sender has compared the entries below {@code offset} before any fence. */
+  /** The sender has synced its comparison of the entries below {@code offset} before any fence. */
   public record ComparedOffset(LogId log, long epoch, long offset) {}
 
   /** The state after the entries below {@code offset}, which are committed. */

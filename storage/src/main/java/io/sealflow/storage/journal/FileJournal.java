@@ -184,8 +184,22 @@ public final class FileJournal implements Journal {
 
   @Override
   public byte @Nullable [] getAttachment(LogId log) {
+    return readValue(log, JournalRecord.ATTACHMENT_KEY);
+  }
+
+  @Override
+  public void setWatermark(LogId log, byte[] watermark) {
+    addRecord(JournalRecord.Type.WATERMARK, log, 0, watermark);
+  }
+
+  @Override
+  public byte @Nullable [] getWatermark(LogId log) {
+    return readValue(log, JournalRecord.WATERMARK_KEY);
+  }
+
+  private byte @Nullable [] readValue(LogId log, long key) {
     LogIndex index = indexes.get(log);
-    JournalRecord record = index == null ? null : index.findRecord(JournalRecord.ATTACHMENT_KEY);
+    JournalRecord record = index == null ? null : index.findRecord(key);
     return record == null ? null : readPayload(record);
   }
 

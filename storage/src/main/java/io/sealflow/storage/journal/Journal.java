@@ -47,13 +47,18 @@ public interface Journal {
   /** Deletes the entries at and after {@code offset}. */
   void dropSuffix(LogId log, long offset);
 
-  /** Deletes the entries, the start offset and the attachment of {@code log}. */
+  /** Deletes the entries, the start offset, the attachment and the watermark of {@code log}. */
   void dropLog(LogId log);
 
   /** Replaces the one value that is stored with {@code log} and outlives its entries. */
   void setAttachment(LogId log, byte[] attachment);
 
   byte @Nullable [] getAttachment(LogId log);
+
+  /** As {@link #setAttachment}, for a second value that is small and changes with every entry. */
+  void setWatermark(LogId log, byte[] watermark);
+
+  byte @Nullable [] getWatermark(LogId log);
 
   /** Returns the logs that have entries, a start offset or an attachment, in log order. */
   List<LogId> getLogs();

@@ -15,13 +15,15 @@ final class JournalRecord {
     ATTACHMENT,
     DROP_PREFIX,
     DROP_SUFFIX,
-    DROP_LOG
+    DROP_LOG,
+    WATERMARK
   }
 
   // The keys of a log's records other than entries, whose key is their offset.
   static final long ATTACHMENT_KEY = -1;
   static final long DROP_PREFIX_KEY = -2;
-  static final long UNINDEXED_KEY = -3;
+  static final long WATERMARK_KEY = -3;
+  static final long UNINDEXED_KEY = -4;
 
   final Type type;
   final LogId log;
@@ -55,6 +57,7 @@ final class JournalRecord {
     return switch (type) {
       case ENTRY -> offset;
       case ATTACHMENT -> ATTACHMENT_KEY;
+      case WATERMARK -> WATERMARK_KEY;
       case DROP_PREFIX -> DROP_PREFIX_KEY;
       case DROP_SUFFIX, DROP_LOG -> UNINDEXED_KEY;
     };

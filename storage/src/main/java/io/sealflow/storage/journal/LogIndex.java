@@ -50,7 +50,7 @@ final class LogIndex {
   void apply(JournalRecord record) {
     switch (record.type) {
       case ENTRY -> putEntry(record);
-      case ATTACHMENT -> replaceSlot(stateSlots, record);
+      case ATTACHMENT, WATERMARK -> replaceSlot(stateSlots, record);
       case DROP_PREFIX -> {
         removeEntries(startOffset, record.offset);
         startOffset = record.offset;
@@ -61,6 +61,7 @@ final class LogIndex {
       case DROP_LOG -> {
         removeEntries(0, Long.MAX_VALUE);
         clearSlot(stateSlots, getSlot(JournalRecord.DROP_PREFIX_KEY));
+        clearSlot(stateSlots, getSlot(JournalRecord.WATERMARK_KEY));
         clearSlot(stateSlots, getSlot(JournalRecord.ATTACHMENT_KEY));
       }
     }
@@ -76,10 +77,10 @@ final class LogIndex {
     }
   }
 
-  /** Forgets a live entry or attachment that is corrupt. */
+  /** Forgets a live entry, attachment or watermark that is corrupt. */
   void remove(JournalRecord record) {
-    if (record.type == JournalRecord.Type.ATTACHMENT) {
-      clearSlot(stateSlots, getSlot(JournalRecord.ATTACHMENT_KEY));
+    if (record.type != JournalRecord.Type.ENTRY) {
+      clearSlot(stateSlots, getSlot(record.getKey()));
     } else {
       removeEntries(record.offset, record.offset + 1);
     }
@@ -96,6 +97,9 @@ final class LogIndex {
     long offset = key;
     if (key == JournalRecord.ATTACHMENT_KEY) {
       type = JournalRecord.Type.ATTACHMENT;
+      offset = 0;
+    } else if (key == JournalRecord.WATERMARK_KEY) {
+      type = JournalRecord.Type.WATERMARK;
       offset = 0;
     } else if (key == JournalRecord.DROP_PREFIX_KEY) {
       type = JournalRecord.Type.DROP_PREFIX;

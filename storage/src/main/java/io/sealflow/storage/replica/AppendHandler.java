@@ -326,7 +326,7 @@ final class AppendHandler {
       replica.setRecoveryTarget(offset);
     }
     replica.requireComparison(tail.epoch, tail.getCheckpointOffset());
-    replica.claimCommit(offset);
+    replica.addEvidence(tail.epoch, CommitEvidence.ofClaim(offset));
   }
 
   private static boolean isSegmentUnknown(LogReplica replica, long segmentNumber) {

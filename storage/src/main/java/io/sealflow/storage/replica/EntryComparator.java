@@ -41,8 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas send each other hashes along with their acknowledgements. One that makes no progress
  * from those fetches the entries themselves.
  *
- * <p>An entry of an open segment is served only once two replicas have compared it. A recovery can
- * therefore discard an entry that two intact replicas have not compared.
+ * <p>An entry of an open segment is served only once two replicas have synced their comparison. A
+ * recovery can therefore discard an entry that two intact replicas have not compared, and the loss
+ * of one disk leaves a replica that knows which of two different entries was served.
  */
 final class EntryComparator {
   private static final RecordCodec<LogEntry> ENTRY_CODEC = RecordCodec.of(LogEntry.class);
@@ -170,6 +171,7 @@ final class EntryComparator {
       return;
     }
     replica.resumeTruncation();
+    confirmComparison(replica, replica.getRecord().epoch());
     requestComparedOffsets(replica);
     List<FetchEntries> runs = replica.findUncomparedEntries();
     List<Long> previousOffsets =
@@ -189,10 +191,7 @@ final class EntryComparator {
       return;
     }
     long epoch = reply.request().epoch();
-    CopyStatus status = reply.status();
-    if (!status.isFenced()) {
-      replica.recordPeerComparison(epoch, Math.min(status.comparedOffset(), status.tailOffset()));
-    }
+    replica.addEvidence(epoch, CommitEvidence.ofPeerConfirmation(reply.status().confirmedOffset()));
     journal.sync(
         () -> {
           long previousOffset = replica.getComparedOffset(epoch);
@@ -201,7 +200,7 @@ final class EntryComparator {
             boolean hasUsedHashes = compareHashes(replica, epoch);
             onCompared.accept(replica);
             if (!hasUsedHashes) {
-              sendComparedOffset(replica, epoch);
+              confirmComparison(replica, epoch);
               replica.findUncomparedEntries().stream()
                   .filter(run -> run.epoch() == epoch)
                   .forEach(peer::send);
@@ -212,7 +211,7 @@ final class EntryComparator {
 
   /** Replaces a lost {@link ComparedOffset} by the status in the reply to a fetch. */
   private void requestComparedOffsets(LogReplica replica) {
-    if (replica.needsPeerComparison()) {
+    if (replica.getCommittedOffset() < replica.getEvidence().getUnconfirmedCommitOffset()) {
       long offset = replica.getCommittedOffset();
       var request = new FetchEntries(replica.log, replica.getRecord().epoch(), offset, offset + 1);
       if (request.equals(unconfirmedEntries.put(replica.log, request))) {
@@ -221,20 +220,32 @@ final class EntryComparator {
     }
   }
 
-  private void sendComparedOffset(LogReplica replica, long epoch) {
+  private void confirmComparison(LogReplica replica, long epoch) {
     SegmentTail tail = replica.getTail();
-    if (tail != null && isOpen(replica, epoch)) {
-      long offset = Math.min(replica.getComparedOffset(epoch), tail.getOffset());
-      var compared = new ComparedOffset(replica.log, epoch, offset);
-      getPeers(tail.segment.getNodeIds())
-          .forEach(peer -> offsetOutbox.add(peer, compared, ENCODED_OFFSET_BYTES));
+    long comparedOffset = replica.getComparedOffset(epoch);
+    if (tail == null || !isOpen(replica, epoch) || comparedOffset == Long.MAX_VALUE) {
+      return;
+    }
+    var compared =
+        new ComparedOffset(replica.log, epoch, Math.min(comparedOffset, tail.getOffset()));
+    if (compared.offset() > replica.getEvidence().confirmedOffset()) {
+      journal.setWatermark(
+          replica.log, ReplicaAttachment.encodeWatermark(epoch, compared.offset()));
+      journal.sync(
+          () -> {
+            if (isOpen(replica, epoch)) {
+              replica.addEvidence(epoch, CommitEvidence.ofConfirmation(compared.offset()));
+              getPeers(tail.segment.getNodeIds())
+                  .forEach(peer -> offsetOutbox.add(peer, compared, ENCODED_OFFSET_BYTES));
+            }
+          });
     }
   }
 
   private void handleComparedOffset(ComparedOffset compared) {
     LogReplica replica = replicas.get(compared.log());
     if (replica != null) {
-      replica.recordPeerComparison(compared.epoch(), compared.offset());
+      replica.addEvidence(compared.epoch(), CommitEvidence.ofPeerConfirmation(compared.offset()));
     }
   }
 
@@ -261,7 +272,7 @@ final class EntryComparator {
     }
     known.hashes.headMap(offset).clear();
     if (offset > startOffset) {
-      sendComparedOffset(replica, epoch);
+      confirmComparison(replica, epoch);
     }
     return offset > startOffset;
   }
@@ -353,7 +364,7 @@ final class EntryComparator {
     return replicaIds.stream().filter(id -> id != nodeId).map(context.network()::getPeer).toList();
   }
 
-  private ByteBuffer computeHash(LogEntry entry) {
+  ByteBuffer computeHash(LogEntry entry) {
     return ByteBuffer.wrap(digest.digest(ENTRY_CODEC.encode(entry)));
   }
 }

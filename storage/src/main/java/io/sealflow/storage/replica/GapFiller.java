@@ -5,7 +5,6 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.EntrySizes;
-import io.sealflow.protocol.log.LogMessages.CopyStatus;
 import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;
@@ -33,8 +32,6 @@ final class GapFiller {
 
   private record Fetch(LogReplica replica, FetchEntries request, long sentNanos) {}
 
-  private record EntryPosition(long epoch, long offset) {}
-
   private final NodeContext context;
   private final ClusterMetadata metadata;
   private final Journal journal;
@@ -47,8 +44,7 @@ final class GapFiller {
   /** By log, the number of fetches that brought nothing; it selects the peer. */
   private final Map<LogId, Integer> failureCounts = new HashMap<>();
 
-  /** By log and peer, the start of the last fetch that the peer has answered. */
-  private final Map<LogId, Map<Integer, EntryPosition>> answeredPositions = new HashMap<>();
+  private final CopyAdmission admission;
 
   private long fetchedEntryCount;
   private long backgroundBudgetBytes = BACKGROUND_BYTES_PER_PERIOD;
@@ -66,6 +62,7 @@ final class GapFiller {
     this.journal = journal;
     this.replicas = replicas;
     this.onFilled = onFilled;
+    admission = new CopyAdmission(context, comparator);
     context.network().setHandler(FetchedEntries.class, this::handleReply);
   }
 
@@ -130,41 +127,6 @@ final class GapFiller {
         .toList();
   }
 
-  /**
-   * Returns the part of {@code reply} that may be stored. A copy makes an uncompared entry prevail,
-   * but this replica's former disk or predecessor may have held another. So unless its tail is
-   * intact, it copies such an entry only once every live peer has answered without a compared one.
-   */
-  private FetchedEntries limitUncomparedEntries(
-      LogReplica replica, Peer peer, FetchedEntries reply) {
-    FetchEntries request = reply.request();
-    if (request.fromOffset() >= replica.getRecord().baseOffset()
-        && replica.hasIntactTail(context.incarnation())) {
-      return reply;
-    }
-    EntryPosition position = new EntryPosition(request.epoch(), request.fromOffset());
-    Map<Integer, EntryPosition> answered =
-        answeredPositions.computeIfAbsent(replica.log, _ -> new HashMap<>());
-    Fetch fetch = fetches.get(replica.log);
-    if (fetch != null
-        && fetch.request().fromOffset() == request.fromOffset()
-        && !reply.status().equals(CopyStatus.NONE)) {
-      answered.put(peer.getNodeId(), position);
-    }
-    int comparedCount =
-        Math.clamp(
-            reply.status().comparedOffset() - request.fromOffset(), 0, reply.entries().size());
-    boolean isAccepted =
-        comparedCount == reply.entries().size()
-            || listPeerIds(replica, request).stream()
-                .filter(nodeId -> nodeId != peer.getNodeId() && metadata.isLive(nodeId))
-                .allMatch(nodeId -> position.equals(answered.get(nodeId)));
-    return isAccepted
-        ? reply
-        : new FetchedEntries(
-            request, reply.entries().subList(0, comparedCount), reply.checkpoint(), reply.status());
-  }
-
   private void handleReply(Peer peer, FetchedEntries reply) {
     // A reply counts even after its fetch has expired. Otherwise a peer that is slower than
     // FETCH_TIMEOUT_NANOS would fill no gap, and writers that need this replica would stall.
@@ -177,7 +139,8 @@ final class GapFiller {
       long byteCount = reply.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
       backgroundBudgetBytes += LogReplica.MAX_FETCH_BYTES - byteCount;
     }
-    boolean hasProgressed = replica.storeFetched(limitUncomparedEntries(replica, peer, reply));
+    boolean hasProgressed =
+        replica.storeFetched(admission.limitEntries(replica, peer.getNodeId(), reply));
     comparator.handleFetched(replica, peer, reply);
     if (hasProgressed) {
       fetchedEntryCount += reply.entries().size();

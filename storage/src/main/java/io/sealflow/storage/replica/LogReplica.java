@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,11 +57,7 @@ final class LogReplica {
   /** By epoch of a restricted writer, the first offset that has not been compared. */
   private final Map<Long, Long> comparedOffsets;
 
-  /** The highest committed offset that a restricted writer has named in this epoch. */
-  private long claimedOffset;
-
-  /** The highest offset that a peer has compared in this epoch before it was fenced. */
-  private long peerComparedOffset;
+  private CommitEvidence evidence = CommitEvidence.NONE;
 
   private boolean hasUnsavedComparison;
   private long truncationOffset;
@@ -89,8 +84,7 @@ final class LogReplica {
     this.journal = journal;
 
     record = WrittenLog.createEmpty(log);
-    comparedOffsets =
-        new TreeMap<>(ReplicaAttachment.decode(journal.getAttachment(log)).comparedOffsets());
+    comparedOffsets = ReplicaAttachment.loadComparedOffsets(journal, log);
   }
 
   WrittenLog getRecord() {
@@ -119,8 +113,7 @@ final class LogReplica {
     resumeVerification();
     if (newRecord.epoch() != record.epoch()) {
       recoveryTarget = 0;
-      claimedOffset = 0;
-      peerComparedOffset = 0;
+      evidence = CommitEvidence.NONE;
     }
     record = newRecord;
     isOpen = record.status() == WrittenLog.Status.OPEN;
@@ -152,8 +145,7 @@ final class LogReplica {
     committedOffset = Math.max(committedOffset, offset);
     if (tail != null) {
       long comparedOffset = Math.min(getComparedOffset(tail.epoch), tail.getOffset());
-      long confirmedOffset = Math.min(comparedOffset, peerComparedOffset);
-      committedOffset = Math.max(committedOffset, Math.min(claimedOffset, confirmedOffset));
+      committedOffset = Math.max(committedOffset, evidence.getCommittedOffset());
       tail.commitEntries(Math.min(committedOffset, comparedOffset));
       if (tail.getCheckpointOffset() >= savedCheckpointOffset + checkpointIntervalEntries) {
         saveAttachment();
@@ -161,24 +153,15 @@ final class LogReplica {
     }
   }
 
-  /** Commits the entries below {@code offset} once this replica and a peer have compared them. */
-  void claimCommit(long offset) {
-    claimedOffset = Math.max(claimedOffset, offset);
-    commitEntries(committedOffset);
-  }
-
-  void recordPeerComparison(long epoch, long offset) {
+  void addEvidence(long epoch, CommitEvidence added) {
     if (epoch == record.epoch()) {
-      peerComparedOffset = Math.max(peerComparedOffset, offset);
+      evidence = evidence.union(added);
       commitEntries(committedOffset);
     }
   }
 
-  /** Returns whether the commit of the next entry waits only for a peer's comparison. */
-  boolean needsPeerComparison() {
-    return tail != null
-        && committedOffset < Math.min(claimedOffset, tail.getOffset())
-        && committedOffset < getComparedOffset(tail.epoch);
+  CommitEvidence getEvidence() {
+    return evidence;
   }
 
   /** Returns the state at {@code offset}, or null unless the uncommitted entries lead to it. */
@@ -465,6 +448,7 @@ final class LogReplica {
     CopyStatus status =
         new CopyStatus(
             getComparedOffset(request.epoch()),
+            record.epoch() == request.epoch() ? evidence.confirmedOffset() : 0,
             tail != null && tail.epoch == request.epoch() ? tail.getOffset() : 0,
             hasIntactTail(incarnation),
             record.epoch() > request.epoch());

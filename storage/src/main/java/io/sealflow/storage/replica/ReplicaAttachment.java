@@ -2,10 +2,13 @@ package io.sealflow.storage.replica;
 
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SinceRevision;
+import io.sealflow.storage.journal.Journal;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,26 @@ record ReplicaAttachment(Checkpoint checkpoint, Map<Long, Long> comparedOffsets)
       comparedOffsets.put(reader.readUnsigned(), reader.readUnsigned());
     }
     return new ReplicaAttachment(checkpoint, comparedOffsets);
+  }
+
+  static byte[] encodeWatermark(long epoch, long comparedOffset) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(epoch).putLong(comparedOffset).array();
+  }
+
+  /** Returns those of the attachment, which the log's watermark continues for one epoch. */
+  static Map<Long, Long> loadComparedOffsets(Journal journal, LogId log) {
+    byte[] attachment = journal.getAttachment(log);
+    Map<Long, Long> offsets = new TreeMap<>(decode(attachment).comparedOffsets);
+    byte[] watermark = journal.getWatermark(log);
+    if (watermark != null) {
+      ByteBuffer fields = ByteBuffer.wrap(watermark);
+      long epoch = fields.getLong();
+      // An attachment that is not corrupt lacks only the epochs whose comparison has ended.
+      if (attachment == null || offsets.containsKey(epoch)) {
+        offsets.merge(epoch, fields.getLong(), Math::max);
+      }
+    }
+    return offsets;
   }
 
   byte[] encode() {
