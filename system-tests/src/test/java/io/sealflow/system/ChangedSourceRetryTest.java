@@ -281,7 +281,7 @@ class ChangedSourceRetryTest {
   }
 
   private String produceText(String source, String text, String option) throws Exception {
-    Path file = Files.writeString(directory.resolve(source + ".csv"), text);
+    Path file = Files.writeString(directory.resolve(source + text.hashCode() + ".csv"), text);
     return CommandResult.execute(
             "produce",
             source,

@@ -103,8 +103,8 @@ class DifferingEntriesTest {
     cluster.ingestNodes.get(holderId).restart();
 
     cluster.openProducer();
-cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 1));
-assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
+    cluster.runUntil(() -> cluster.isFullyReplicated(FIRST_LOG, 1));
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(8L);
   }
 
   @Test

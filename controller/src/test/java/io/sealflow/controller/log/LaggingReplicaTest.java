@@ -33,7 +33,7 @@ class LaggingReplicaTest {
     CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
     cluster.ingestNodes.get(restartedId).losePower();
     cluster.ingestNodes.get(restartedId).restart();
-cluster.runFor(10_000);
+    cluster.runFor(10_000);
     cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
     cluster.runFor(10_000);
     assertThat(acknowledgement).isNotDone();
