@@ -97,7 +97,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     return LocalCluster.start(
         cluster,
         selection.selectNodes(cluster).stream()
-            .filter(node -> HostNodes.findProcess(cluster, node).isEmpty())
+            .filter(node -> !HostNodes.isRunning(cluster, node))
             .toList());
   }
 }

@@ -45,6 +45,27 @@ class ClusterCommandTest {
   }
 
   @Test
+  void stopSignalsNoProcessThatOnlyHasTheIdOfANode() throws IOException {
+    runCommand("cluster", "start", "--controllers=1", "--gateways=0");
+    Path lockFile = directory.resolve("data/worker-1/lock");
+    String nodeProcessId = Files.readString(lockFile);
+    Process unrelated = new ProcessBuilder("cat").start();
+    try {
+      // As if the node ran in another PID namespace.
+      Files.writeString(lockFile, "" + unrelated.pid());
+
+      Result result = runCommand("cluster", "stop");
+
+      assertThat(unrelated.isAlive()).isTrue();
+      assertThat(result.error()).contains("[worker-1] run in another container");
+    } finally {
+      unrelated.destroy();
+      Files.writeString(lockFile, nodeProcessId);
+      assertThat(runCommand("cluster", "stop").output()).contains("Stopped 1 node");
+    }
+  }
+
+  @Test
   void deployRefusesALookupTableThatANodeCannotHold() throws IOException {
     Files.write(
         directory.resolve("table.csv"),
@@ -100,7 +121,7 @@ class ClusterCommandTest {
     ClusterFile cluster = ClusterFile.read(directory);
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
     for (NodeSpec node : cluster.nodes()) {
-      while (HostNodes.findProcess(cluster, node).isPresent()) {
+      while (HostNodes.isRunning(cluster, node)) {
         assertThat(System.nanoTime()).as("exit of %s", node.name()).isLessThan(deadlineNanos);
         Thread.sleep(20);
       }

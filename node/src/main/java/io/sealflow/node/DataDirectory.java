@@ -42,7 +42,7 @@ final class DataDirectory {
   private static final String LOCK_FILE = "lock";
   private static final String READY_FILE = "ready";
 
-  /** Longer than the time for which {@link #findProcess} holds the lock. */
+  /** Longer than the time for which {@link #isLocked} holds the lock. */
   private static final Duration LOCK_TIMEOUT = Duration.ofMillis(500);
 
   private final Path path;
@@ -122,18 +122,46 @@ final class DataDirectory {
     return readOptionalFile(READY_FILE).equals("" + processId);
   }
 
-  /** Returns the other process that holds the lock. */
-  Optional<ProcessHandle> findProcess() {
-    String processId = readOptionalFile(LOCK_FILE);
-    if (processId.isEmpty()) {
-      return Optional.empty();
+  /** Returns whether another process holds the lock. */
+  boolean isLocked() {
+    if (readOptionalFile(LOCK_FILE).isEmpty()) {
+      return false;
     }
     try (FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE))) {
-      return channel.tryLock(0, Long.MAX_VALUE, true) == null
-          ? ProcessHandle.of(Long.parseLong(processId))
-          : Optional.empty();
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /**
+   * Returns the other process that holds the lock, if this one can identify it. The stored id is
+   * that of the holder's own PID namespace, so here it may belong to an unrelated process.
+   */
+  Optional<ProcessHandle> findProcess() {
+    String processId = readOptionalFile(LOCK_FILE);
+    return isLocked() && processId.matches("[0-9]{1,18}")
+        ? ProcessHandle.of(Long.parseLong(processId)).filter(this::hasOpenedLockFile)
+        : Optional.empty();
+  }
+
+  /** A system without {@code /proc} has no PID namespaces. */
+  private boolean hasOpenedLockFile(ProcessHandle process) {
+    if (!Files.isDirectory(Path.of("/proc"))) {
+      return true;
+    }
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc", "" + process.pid(), "fd"))) {
+      return descriptors.anyMatch(this::isLockFile);
+    } catch (IOException | UncheckedIOException inaccessible) {
+      return false;
+    }
+  }
+
+  private boolean isLockFile(Path descriptor) {
+    try {
+      return Files.isSameFile(descriptor, path.resolve(LOCK_FILE));
+    } catch (IOException closed) {
+      return false;
     }
   }
 

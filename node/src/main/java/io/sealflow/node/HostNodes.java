@@ -10,9 +10,9 @@ import java.net.NetworkInterface;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Finds and stops the nodes of a cluster file on this host, whichever process started them. */
@@ -43,22 +43,43 @@ public final class HostNodes {
                             cluster.nodes().stream().map(NodeSpec::name).toList())));
   }
 
-  /** Returns the process that has locked the node's data directory. */
-  public static Optional<ProcessHandle> findProcess(ClusterFile cluster, NodeSpec node) {
-    return NodeSettings.parse(cluster).getDataDirectory(node).findProcess();
+  /** Returns whether a process has locked the node's data directory. */
+  public static boolean isRunning(ClusterFile cluster, NodeSpec node) {
+    return NodeSettings.parse(cluster).getDataDirectory(node).isLocked();
   }
 
   /** Stops those of {@code nodes} that run on this host, and returns their count. */
   public static int stopNodes(ClusterFile cluster, List<NodeSpec> nodes) {
+    NodeSettings settings = NodeSettings.parse(cluster);
+    Map<NodeSpec, ProcessHandle> processes = new LinkedHashMap<>();
+    nodes.forEach(
+        node ->
+            settings
+                .getDataDirectory(node)
+                .findProcess()
+                .ifPresent(process -> processes.put(node, process)));
     Supplier<List<ProcessHandle>> running =
-        () -> nodes.stream().flatMap(node -> findProcess(cluster, node).stream()).toList();
-    List<ProcessHandle> processes = running.get();
-    processes.forEach(ProcessHandle::destroy);
+        () ->
+            processes.entrySet().stream()
+                .filter(entry -> isRunning(cluster, entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    processes.values().forEach(ProcessHandle::destroy);
     if (!Polling.waitUntil(() -> running.get().isEmpty(), EXIT_TIMEOUT)) {
       running.get().forEach(ProcessHandle::destroyForcibly);
       if (!Polling.waitUntil(() -> running.get().isEmpty(), EXIT_TIMEOUT)) {
         throw new ClusterException("the processes " + running.get() + " have not ended");
       }
+    }
+    List<String> foreignNames =
+        nodes.stream()
+            .filter(node -> !processes.containsKey(node) && isRunning(cluster, node))
+            .map(NodeSpec::name)
+            .toList();
+    if (!foreignNames.isEmpty()) {
+      throw new ClusterException(
+          "the nodes %s run in another container, on another host or under another user; stop them there"
+              .formatted(foreignNames));
     }
     return processes.size();
   }
