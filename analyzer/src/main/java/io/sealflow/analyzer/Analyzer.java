@@ -64,6 +64,7 @@ public final class Analyzer {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
       diagnostics.addAll(new DiagnosticRules(result, streams, keys, rules).findDiagnostics());
+      new LocalWindowRule(result, streams, rules).findError().ifPresent(diagnostics::add);
     }
     return new Analysis(
         pipeline,
