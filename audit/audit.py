@@ -19,8 +19,9 @@ from mutations import check_mutations
 from overlapping_faults import OverlappingFaultSchedule
 from product import AUDIT_DIRECTORY, Product
 from recording import Recording, RecordingOptions
+from short_faults import ShortFaultSchedule
 
-SCHEDULES = {"single": FaultSchedule, "overlapping": OverlappingFaultSchedule}
+SCHEDULES = {"single": FaultSchedule, "overlapping": OverlappingFaultSchedule, "short": ShortFaultSchedule}
 SECONDS_BEFORE_UPGRADE = 25
 
 

@@ -39,7 +39,8 @@ record LocalWindowRule(
       ZoneRules zone = window.zone().getZoneRules();
       return Stream.concat(
               zone.getTransitions().stream(),
-              zone.getTransitionRules().stream().map(rule -> rule.createTransition(ANY_FUTURE_YEAR)))
+              zone.getTransitionRules().stream()
+                  .map(rule -> rule.createTransition(ANY_FUTURE_YEAR)))
           .filter(transition -> transition.getInstant().isAfter(FIRST_CHECKED_TIME))
           .filter(transition -> transition.getDuration().toMillis() % window.sizeMillis() != 0);
     }
@@ -52,11 +53,13 @@ record LocalWindowRule(
           .distinct()
           .anyMatch(
               offsets ->
-                  LongStream.iterate(0, start -> start < endMillis, start -> start + window.sizeMillis())
+                  LongStream.iterate(
+                          0, start -> start < endMillis, start -> start + window.sizeMillis())
                       .anyMatch(
                           start ->
                               mapping.apply(start - 1000L * offsets.getFirst().getTotalSeconds())
-                                  != mapping.apply(start - 1000L * offsets.getLast().getTotalSeconds())));
+                                  != mapping.apply(
+                                      start - 1000L * offsets.getLast().getTotalSeconds())));
     }
 
     /** Returns whether a transition can move the distance of two starts across {@code bound}. */

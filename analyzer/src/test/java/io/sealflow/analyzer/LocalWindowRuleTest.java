@@ -16,7 +16,13 @@ class LocalWindowRuleTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Europe/London", "America/New_York", "Australia/Lord_Howe", "Asia/Tokyo", "+05:30"})
+      strings = {
+        "Europe/London",
+        "America/New_York",
+        "Australia/Lord_Howe",
+        "Asia/Tokyo",
+        "+05:30"
+      })
   void slidingWeekIsRefusedExactlyIfSomeUtcDayLacksOneLocalDay(String zone) {
     for (long shiftMillis = 0; shiftMillis < DAY_MILLIS; shiftMillis += DAY_MILLIS / 48) {
       String components =
