@@ -97,17 +97,17 @@ public final class ComponentHarness {
    * Sends one record. After {@link #load}, the omitted derived fields of a source are computed. Any
    * other omitted field is null if it is optional, and otherwise 0, false or "".
    *
-   * @throws IllegalArgumentException if a required timestamp of the key, such as a window, is
-   *     omitted
+   * @throws IllegalArgumentException if the record has a time, but omits a window of the key
    */
   public ComponentHarness sendRecord(String inputName, Map<String, ?> values) {
     Signature.Input input = signature.getInput(inputName);
     values.keySet().forEach(input.schema()::requireIndex);
     Source source = sourcesByInput.get(inputName);
     Map<String, ?> fields = source == null ? values : TestRecords.addDerivedFields(source, values);
+    boolean hasTime = input.schema().fields().stream().anyMatch(field -> field.type().isTimestamp() && values.containsKey(field.name()));
     for (String name : signature.getEffectiveGate()) {
       Field field = input.schema().getField(input.schema().requireIndex(name));
-      if (field.type().isTimestamp() && !field.optional() && !fields.containsKey(name)) {
+      if (hasTime && field.type().isTimestamp() && !field.optional() && !fields.containsKey(name)) {
         throw new IllegalArgumentException(
             "the record omits '%s', which is in the key of '%s'".formatted(name, signature.name()));
       }

@@ -23,10 +23,10 @@ class ComponentHarnessTest {
           seal: [time]
       components:
         positive: {type: filter, input: payments, where: cents > 0}
-        days: {type: map, input: payments, select: {day: "window(time, '1d')", cents: cents}}
+        days: {type: map, input: payments, select: {day: "window(time, '1d')", time: time}}
         direct: {type: aggregate, input: payments, by: [hour], compute: {total: sum(cents)}}
         filtered: {type: aggregate, input: positive, by: [hour], compute: {total: sum(cents)}}
-        daily: {type: aggregate, input: days, by: [day], compute: {total: sum(cents)}}
+        daily: {type: aggregate, input: days, by: [day], compute: {total: count(*)}}
       sinks: [direct, filtered, daily]
       """;
 
@@ -46,7 +46,7 @@ class ComponentHarnessTest {
   @Test
   void refusesAnOmittedWindowThatItCannotDerive() throws IOException {
     ComponentHarness harness = loadHarness("daily");
-    assertThatThrownBy(() -> harness.sendRecord("input", Map.of("cents", 5)))
+    assertThatThrownBy(() -> harness.sendRecord("input", Map.of("time", 5)))
         .hasMessageContaining("'day'");
   }
 
