@@ -3,6 +3,8 @@ package io.sealflow.verifier;
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.AbortPoints;
 import io.sealflow.operators.guard.MutationTracker;
+import io.sealflow.operators.guard.PortableDefaults;
+import io.sealflow.operators.guard.PortableInstrumentation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -20,6 +22,8 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.net.URL;
+import java.util.Enumeration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +43,7 @@ final class InstrumentingLoader extends ClassLoader {
           "org.slf4j.",
           SimulatedClock.class.getName(),
           AbortPoints.class.getName(),
+          PortableDefaults.class.getName(),
           MutationTracker.class.getName());
 
   private final ClassLoader source;
@@ -61,6 +66,16 @@ final class InstrumentingLoader extends ClassLoader {
   }
 
   @Override
+  public @Nullable URL getResource(String name) {
+    return source.getResource(name);
+  }
+
+  @Override
+  public Enumeration<URL> getResources(String name) throws IOException {
+    return source.getResources(name);
+  }
+
+  @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     if (SHARED_PREFIXES.stream().anyMatch(name::startsWith)) {
       return source.loadClass(name);
@@ -70,7 +85,10 @@ final class InstrumentingLoader extends ClassLoader {
         throw new ClassNotFoundException(name);
       }
       byte[] bytes =
-          AbortInstrumentation.instrumentClass(input.readAllBytes(), source, this::rewriteElement);
+          AbortInstrumentation.instrumentClass(
+              PortableInstrumentation.instrumentClass(input.readAllBytes(), source),
+              source,
+              this::rewriteElement);
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException exception) {
       throw new ClassNotFoundException(name, exception);

@@ -5,6 +5,7 @@ import io.sealflow.analyzer.Analyzer;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.operators.InvalidComponentException;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import java.util.List;
@@ -34,6 +35,15 @@ public final class Verifier {
             .toList());
   }
 
+  private static void checkPortability(String className, ClassLoader classLoader) {
+    List<String> calls = ComponentJars.findUnportableCalls(className, classLoader);
+    if (!calls.isEmpty()) {
+      throw new InvalidComponentException(
+          "the package of %s calls %s, which read each machine's time zone or locale; use java.time, or pass a locale"
+              .formatted(className, calls));
+    }
+  }
+
   private static VerificationReport.ComponentResult verifyComponent(
       Analysis analysis,
       Component.Custom component,
@@ -49,9 +59,11 @@ public final class Verifier {
             options.callbackTimeout(), List.of(), null, result::completeExceptionally);
     // A callback that cannot be aborted keeps its thread, which must not keep the process alive.
     result.completeAsync(
-        () ->
-            new ComponentVerifier(analysis, component, classLoader, options, policy)
-                .verifyComponent(),
+        () -> {
+          checkPortability(Objects.requireNonNull(component.className()), classLoader);
+          return new ComponentVerifier(analysis, component, classLoader, options, policy)
+              .verifyComponent();
+        },
         task -> Thread.ofPlatform().name("verify-" + component.getName()).daemon().start(task));
     try {
       return result.join();

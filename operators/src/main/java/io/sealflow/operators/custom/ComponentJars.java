@@ -1,18 +1,26 @@
 package io.sealflow.operators.custom;
 
 import io.sealflow.api.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.guard.AbortInstrumentation;
+import io.sealflow.operators.guard.PortableCalls;
+import io.sealflow.operators.guard.PortableInstrumentation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.CodeTransform;
+import java.net.URL;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.jar.JarFile;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -20,13 +28,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads custom components and their resources from jars that are held in memory. */
 public final class ComponentJars extends ClassLoader {
-  private final Map<String, byte[]> entries = new HashMap<>();
+  /** The runtime and the instrumented classes must share the classes in these directories. */
+  private static final List<String> SHARED_DIRECTORIES =
+      List.of("io/sealflow/api/", "io/sealflow/operators/guard/");
 
-  private ComponentJars() {
+  private static final String SERVICE_DIRECTORY = "META-INF/services/";
+
+  /** The contents of each file, in the order of the jars that have it. */
+  private final Map<String, List<byte[]>> entries;
+
+  /** The loader for rules before V4, which prefers the runtime's classes; null if this is it. */
+  private final @Nullable ComponentJars releasedLoader;
+
+  private ComponentJars(Map<String, List<byte[]>> entries, @Nullable ComponentJars releasedLoader) {
     super("sealflow-components", ComponentJars.class.getClassLoader());
+    this.entries = entries;
+    this.releasedLoader = releasedLoader;
   }
 
-  /** Returns a loader that searches the runtime's classes first, then {@code jars} in order. */
+  /**
+   * Returns a loader that searches the JDK and the API, {@code jars} in order, then the runtime.
+   */
   public static ClassLoader createClassLoader(List<byte[]> jars) {
     return readJars(jars);
   }
@@ -36,17 +58,50 @@ public final class ComponentJars extends ClassLoader {
    * classes.
    */
   public static boolean retainsCode(List<byte[]> jars, List<byte[]> nextJars) {
-    Map<String, byte[]> files = readJars(jars).entries;
-    Map<String, byte[]> nextFiles = readJars(nextJars).entries;
+    ComponentJars files = readJars(jars);
+    ComponentJars nextFiles = readJars(nextJars);
     return Stream.concat(
-            files.keySet().stream(),
-            nextFiles.keySet().stream().filter(name -> !name.endsWith(".class")))
+            files.entries.keySet().stream(),
+            nextFiles.entries.keySet().stream().filter(name -> !name.endsWith(".class")))
         .filter(name -> !name.endsWith("/") && !name.equals(JarFile.MANIFEST_NAME))
-        .allMatch(name -> Arrays.equals(files.get(name), nextFiles.get(name)));
+        .allMatch(name -> Arrays.equals(files.findFile(name), nextFiles.findFile(name)));
+  }
+
+  /** Returns whether {@code jars} can compute other results by V4 than by earlier rules. */
+  public static boolean hasCorrectedResults(List<byte[]> jars) {
+    ComponentJars loader = readJars(jars);
+    return loader
+        .getClassFiles()
+        .anyMatch(
+            file ->
+                loader.getParent().getResource(file.getKey()) != null
+                    || PortableCalls.hasReplacedCall(file.getValue().getFirst()));
+  }
+
+  /** Returns the unportable calls in the package of {@code className}, if that is in a jar. */
+  public static List<String> findUnportableCalls(String className, ClassLoader classLoader) {
+    if (!(classLoader instanceof ComponentJars loader)) {
+      return List.of();
+    }
+    String directory = getDirectory(getClassFileName(className));
+    return loader
+        .getClassFiles()
+        .filter(file -> getDirectory(file.getKey()).equals(directory))
+        .flatMap(file -> PortableCalls.findUnportableCalls(file.getValue().getFirst()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the variant of {@code classLoader} that reproduces the output of {@code rules}. */
+  static ClassLoader selectLoader(ClassLoader classLoader, RuleVersion rules) {
+    return !rules.isAtLeast(RuleVersion.V4) && classLoader instanceof ComponentJars loader
+        ? Objects.requireNonNullElse(loader.releasedLoader, loader)
+        : classLoader;
   }
 
   private static ComponentJars readJars(List<byte[]> jars) {
-    ComponentJars loader = new ComponentJars();
+    Map<String, List<byte[]>> entries = new HashMap<>();
     for (int index = 0; index < jars.size(); index++) {
       String name = "jar " + (index + 1) + " of " + jars.size();
       try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jars.get(index)))) {
@@ -55,13 +110,13 @@ public final class ComponentJars extends ClassLoader {
           throw new InvalidComponentException(name + " is empty or is not a jar file");
         }
         for (; entry != null; entry = zip.getNextEntry()) {
-          loader.entries.putIfAbsent(entry.getName(), zip.readAllBytes());
+          entries.computeIfAbsent(entry.getName(), _ -> new ArrayList<>()).add(zip.readAllBytes());
         }
       } catch (IOException exception) {
         throw new InvalidComponentException(name + " is corrupt: " + exception, exception);
       }
     }
-    return loader;
+    return new ComponentJars(entries, new ComponentJars(entries, null));
   }
 
   /** Loads and initializes a class that implements {@link Component}. */
@@ -82,10 +137,24 @@ public final class ComponentJars extends ClassLoader {
   }
 
   @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (!precedesRuntime(getClassFileName(name))) {
+      return super.loadClass(name, resolve);
+    }
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loaded = findLoadedClass(name);
+      return loaded != null ? loaded : findClass(name);
+    }
+  }
+
+  @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    byte[] bytes = entries.get(name.replace('.', '/') + ".class");
+    byte[] bytes = findFile(getClassFileName(name));
     if (bytes == null) {
       throw new ClassNotFoundException(name);
+    }
+    if (hasCurrentRules()) {
+      bytes = PortableInstrumentation.instrumentClass(bytes, this);
     }
     bytes = AbortInstrumentation.instrumentClass(bytes, this, CodeTransform.ACCEPT_ALL);
     return defineClass(name, bytes, 0, bytes.length);
@@ -93,7 +162,60 @@ public final class ComponentJars extends ClassLoader {
 
   @Override
   public @Nullable InputStream getResourceAsStream(String name) {
-    byte[] bytes = entries.get(name);
+    byte[] bytes = hasCurrentRules() ? null : findFile(name);
     return bytes == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(bytes);
+  }
+
+  @Override
+  public @Nullable URL getResource(String name) {
+    return precedesRuntime(name) ? createUrls(name).getFirst() : super.getResource(name);
+  }
+
+  /** The runtime's providers of a service do not implement the jars' copy of its interface. */
+  @Override
+  public Enumeration<URL> getResources(String name) throws IOException {
+    boolean isOwnService =
+        name.startsWith(SERVICE_DIRECTORY)
+            && precedesRuntime(getClassFileName(name.substring(SERVICE_DIRECTORY.length())));
+    return isOwnService || precedesRuntime(name)
+        ? Collections.enumeration(createUrls(name))
+        : super.getResources(name);
+  }
+
+  private List<URL> createUrls(String name) {
+    List<byte[]> copies = entries.getOrDefault(name, List.of());
+    return IntStream.range(0, copies.size())
+        .mapToObj(index -> JarResource.createUrl(name, index, copies.get(index)))
+        .toList();
+  }
+
+  private boolean hasCurrentRules() {
+    return releasedLoader != null;
+  }
+
+  private boolean precedesRuntime(String fileName) {
+    return hasCurrentRules()
+        && entries.containsKey(fileName)
+        && SHARED_DIRECTORIES.stream().noneMatch(fileName::startsWith)
+        && getPlatformClassLoader().getResource(fileName) == null;
+  }
+
+  private Stream<Map.Entry<String, List<byte[]>>> getClassFiles() {
+    return entries.entrySet().stream()
+        .filter(file -> file.getKey().endsWith(".class") && !file.getKey().startsWith("META-INF/"))
+        .filter(file -> precedesRuntime(file.getKey()));
+  }
+
+  private byte @Nullable [] findFile(String name) {
+    List<byte[]> copies = entries.get(name);
+    return copies == null ? null : copies.getFirst();
+  }
+
+  private static String getClassFileName(String className) {
+    return className.replace('.', '/') + ".class";
+  }
+
+  private static String getDirectory(String fileName) {
+    return fileName.substring(0, fileName.lastIndexOf('/') + 1);
   }
 }

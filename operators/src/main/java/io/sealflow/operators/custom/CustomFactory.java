@@ -81,7 +81,9 @@ public final class CustomFactory implements OperatorFactory {
           "its initializers or configure",
           () ->
               new CustomFactory(
-                  definitions, ComponentJars.loadComponentClass(className, classLoader)));
+                  definitions,
+                  ComponentJars.loadComponentClass(
+                      className, ComponentJars.selectLoader(classLoader, definition.rules()))));
     } catch (PoisonRecordException exception) {
       throw new InvalidComponentException(String.valueOf(exception.getMessage()), exception);
     } catch (InvalidComponentException exception) {

@@ -53,8 +53,9 @@ public final class AbortInstrumentation implements CodeTransform {
     ClassFile classFile =
         ClassFile.of(
             ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.defaultResolver()
-                    .orElse(ClassHierarchyResolver.ofResourceParsing(source))));
+                ClassHierarchyResolver.ofResourceParsing(source)
+                    .orElse(ClassHierarchyResolver.defaultResolver())
+                    .cached()));
     try {
       CodeTransform tracking = new MutationInstrumentation(classFile.parse(classBytes), source);
       return addPolls(classFile, classBytes, firstTransform.andThen(tracking));

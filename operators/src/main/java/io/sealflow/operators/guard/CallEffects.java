@@ -150,6 +150,7 @@ final class CallEffects {
       return hasReadOnlyParameters(call.typeSymbol());
     }
     return matchesType(API_TYPE, owner)
+        || owner.equals(ClassDesc.of(PortableDefaults.class.getName()))
         || (call.name().equalsString("<init>") && matchesType(READ_ONLY_CONSTRUCTOR, owner));
   }
 

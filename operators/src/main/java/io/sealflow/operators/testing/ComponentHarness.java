@@ -104,7 +104,9 @@ public final class ComponentHarness {
     values.keySet().forEach(input.schema()::requireIndex);
     Source source = sourcesByInput.get(inputName);
     Map<String, ?> fields = source == null ? values : TestRecords.addDerivedFields(source, values);
-    boolean hasTime = input.schema().fields().stream().anyMatch(field -> field.type().isTimestamp() && values.containsKey(field.name()));
+    boolean hasTime =
+        input.schema().fields().stream()
+            .anyMatch(field -> field.type().isTimestamp() && values.containsKey(field.name()));
     for (String name : signature.getEffectiveGate()) {
       Field field = input.schema().getField(input.schema().requireIndex(name));
       if (hasTime && field.type().isTimestamp() && !field.optional() && !fields.containsKey(name)) {

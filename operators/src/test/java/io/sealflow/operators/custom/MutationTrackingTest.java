@@ -147,7 +147,7 @@ class MutationTrackingTest {
     return Files.readAllBytes(jar);
   }
 
-  private static void runTool(String name, String... arguments) {
+  static void runTool(String name, String... arguments) {
     assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
         .isZero();
   }

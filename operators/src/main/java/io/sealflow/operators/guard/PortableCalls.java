@@ -1,0 +1,140 @@
+package io.sealflow.operators.guard;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.nio.charset.Charset;
+import java.text.DecimalFormatSymbols;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JDK methods whose results depend on the platform, and their replacements. The patterns match
+ * the owner's internal name, a dot, the method's name and its parameter descriptors.
+ */
+public final class PortableCalls {
+  private static final ClassDesc DEFAULTS = ClassDesc.of(PortableDefaults.class.getName());
+  private static final Pattern INEXACT_MATH =
+      compilePatterns(
+          "java/lang/Math.(a?(sin|cos|tan)h?|atan2|exp|expm1|log|log10|log1p|pow|cbrt|hypot):D+");
+  private static final Pattern DEFAULT_GETTER =
+      compilePatterns(
+          "java/util/(Locale|TimeZone).getDefault:.*",
+          "java/time/ZoneId.systemDefault:",
+          "java/time/ZoneOffset.systemDefault:",
+          "java/nio/charset/Charset.defaultCharset:",
+          "java/lang/Thread.getContextClassLoader:");
+  private static final Pattern STRING_FORMAT =
+      compilePatterns("java/lang/String.(format:Ljava/lang/String;|formatted:).*");
+
+  /** Methods with an overload that takes the default as a last parameter, by its type. */
+  private static final Map<Class<?>, Pattern> OVERLOADS =
+      Map.of(
+          Locale.class,
+          compilePatterns(
+              "java/lang/String.to(Lower|Upper)Case:",
+              "java/time/format/DateTimeFormatter.ofPattern:Ljava/lang/String;",
+              "java/time/format/DateTimeFormatterBuilder.toFormatter:",
+              "java/text/(NumberFormat|DecimalFormat|\\w+Symbols|Collator|BreakIterator).get(Number|Integer|Currency|Percent|Word|Line|Character|Sentence)?Instance:",
+              "java/text/(\\w+Symbols.<init>:|MessageFormat.<init>:Ljava/lang/String;)",
+              "java/util/Formatter.<init>:(Ljava/lang/Appendable;)?"),
+          Charset.class,
+          compilePatterns(
+              "java/lang/String.(getBytes:|<init>:\\[B(II)?)",
+              "java/(io/InputStreamReader|util/Scanner).<init>:Ljava/io/InputStream;",
+              "java/io/OutputStreamWriter.<init>:Ljava/io/OutputStream;"),
+          DecimalFormatSymbols.class,
+          compilePatterns("java/text/DecimalFormat.<init>:Ljava/lang/String;"),
+          ClassLoader.class,
+          compilePatterns("java/util/ServiceLoader.load:Ljava/lang/Class;"));
+
+  /** Methods that read the default locale or time zone, and have no replacement. */
+  private static final Pattern UNPORTABLE =
+      compilePatterns(
+          "java/text/(Simple)?DateFormat.(<init>|get\\w*Instance):.*",
+          "java/text/(DecimalFormat.<init>:|MessageFormat.format:Ljava/lang/String;.*)",
+          "java/util/(Gregorian)?Calendar.(<init>|getInstance):(?!Ljava/util/TimeZone;Ljava/util/Locale;).*",
+          "java/(util/Date|sql/(Date|Time|Timestamp)).(<init>:I.*|(toString|valueOf|toLocal\\w+|[gs]et(Year|Month|Date|Day|Hours|Minutes)):.*)");
+
+  private PortableCalls() {}
+
+  /** Returns the methods in {@code classBytes} that depend on the platform even after rewriting. */
+  public static Stream<String> findUnportableCalls(byte[] classBytes) {
+    return getCalledMethods(classBytes)
+        .filter(method -> matchesMethod(UNPORTABLE, method))
+        .map(method -> method.owner().asInternalName().replace('/', '.') + "." + method.name());
+  }
+
+  public static boolean hasReplacedCall(byte[] classBytes) {
+    return getCalledMethods(classBytes).anyMatch(method -> findReplacement(method) != null);
+  }
+
+  /** Returns the writer of the code that replaces a call with a given opcode, or null. */
+  static @Nullable BiConsumer<CodeBuilder, Opcode> findReplacement(MethodRefEntry method) {
+    String name = method.name().stringValue();
+    MethodTypeDesc type = method.typeSymbol();
+    if (matchesMethod(INEXACT_MATH, method)) {
+      return (code, _) -> code.invokestatic(ClassDesc.of("java.lang.StrictMath"), name, type);
+    }
+    if (matchesMethod(STRING_FORMAT, method)) {
+      String descriptor = "(Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/String;";
+      return (code, _) ->
+          code.invokestatic(DEFAULTS, "formatString", MethodTypeDesc.ofDescriptor(descriptor));
+    }
+    if (matchesMethod(DEFAULT_GETTER, method)) {
+      return (code, opcode) -> {
+        if (opcode != Opcode.INVOKESTATIC || type.parameterCount() == 1) {
+          code.pop();
+        }
+        loadDefault(code, type.returnType());
+      };
+    }
+    for (var overload : OVERLOADS.entrySet()) {
+      if (matchesMethod(overload.getValue(), method)) {
+        ClassDesc parameter = ClassDesc.of(overload.getKey().getName());
+        MethodTypeDesc extended = type.insertParameterTypes(type.parameterCount(), parameter);
+        return (code, opcode) -> {
+          loadDefault(code, parameter);
+          code.invoke(opcode, method.owner().asSymbol(), name, extended, false);
+        };
+      }
+    }
+    return null;
+  }
+
+  private static void loadDefault(CodeBuilder code, ClassDesc type) {
+    code.invokestatic(DEFAULTS, "get" + type.displayName(), MethodTypeDesc.of(type));
+  }
+
+  private static Stream<MethodRefEntry> getCalledMethods(byte[] classBytes) {
+    try {
+      return StreamSupport.stream(
+              ClassFile.of().parse(classBytes).constantPool().spliterator(), false)
+          .filter(MethodRefEntry.class::isInstance)
+          .map(MethodRefEntry.class::cast);
+    } catch (IllegalArgumentException _) {
+      // The JVM refuses such a class file with a better message, if it is ever loaded.
+      return Stream.empty();
+    }
+  }
+
+  private static boolean matchesMethod(Pattern pattern, MethodRefEntry method) {
+    String type = method.type().stringValue();
+    String parameters = type.substring(1, type.indexOf(')'));
+    return pattern
+        .matcher(method.owner().asInternalName() + "." + method.name() + ":" + parameters)
+        .matches();
+  }
+
+  private static Pattern compilePatterns(String... alternatives) {
+    return Pattern.compile(String.join("|", alternatives));
+  }
+}

@@ -1,0 +1,131 @@
+package io.sealflow.operators.guard;
+
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.LoadableConstantEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc.Kind;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Applies {@link PortableCalls} to the calls and method references of one class. */
+public final class PortableInstrumentation {
+  private static final int BRIDGE_FLAGS =
+      ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
+
+  private final ClassModel model;
+  private final List<Consumer<ClassBuilder>> bridges = new ArrayList<>();
+
+  private PortableInstrumentation(ClassModel model) {
+    this.model = model;
+  }
+
+  /** {@code source} supplies the class files of the types that the class uses. */
+  public static byte[] instrumentClass(byte[] classBytes, ClassLoader source) {
+    if (!PortableCalls.hasReplacedCall(classBytes)) {
+      return classBytes;
+    }
+    // A library may name an absent optional dependency, whose code then never runs.
+    ClassHierarchyResolver resolver =
+        ClassHierarchyResolver.ofResourceParsing(source)
+            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object));
+    ClassFile classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
+    var rewriter = new PortableInstrumentation(classFile.parse(classBytes));
+    return classFile.transformClass(
+        rewriter.model,
+        new ClassTransform() {
+          @Override
+          public void accept(ClassBuilder builder, ClassElement element) {
+            if (element instanceof MethodModel method) {
+              builder.transformMethod(
+                  method, MethodTransform.transformingCode(rewriter::rewriteElement));
+            } else {
+              builder.with(element);
+            }
+          }
+
+          @Override
+          public void atEnd(ClassBuilder builder) {
+            rewriter.bridges.forEach(bridge -> bridge.accept(builder));
+          }
+        });
+  }
+
+  private void rewriteElement(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call) {
+      findReplacement(call.method())
+          .ifPresentOrElse(writer -> writer.accept(code, call.opcode()), () -> code.with(call));
+    } else if (element instanceof InvokeDynamicInstruction call) {
+      ConstantDesc[] arguments =
+          call.invokedynamic().bootstrap().arguments().stream()
+              .map(this::rewriteArgument)
+              .toArray(ConstantDesc[]::new);
+      code.invokedynamic(call.invokedynamic().asSymbol().withArgs(arguments));
+    } else {
+      code.with(element);
+    }
+  }
+
+  /** Turns a reference to a replaced method into one to a new static method of this class. */
+  private ConstantDesc rewriteArgument(LoadableConstantEntry argument) {
+    return argument instanceof MethodHandleEntry handle
+        ? findReplacement(handle.reference())
+            .map(writer -> addBridge(handle, writer))
+            .orElseGet(handle::asSymbol)
+        : argument.constantValue();
+  }
+
+  private static Optional<BiConsumer<CodeBuilder, Opcode>> findReplacement(MemberRefEntry member) {
+    return member instanceof MethodRefEntry method
+        ? Optional.ofNullable(PortableCalls.findReplacement(method))
+        : Optional.empty();
+  }
+
+  private ConstantDesc addBridge(MethodHandleEntry handle, BiConsumer<CodeBuilder, Opcode> writer) {
+    MethodTypeDesc type = handle.asSymbol().invocationType();
+    Opcode opcode =
+        switch (handle.asSymbol().kind()) {
+          case STATIC -> Opcode.INVOKESTATIC;
+          case CONSTRUCTOR -> Opcode.INVOKESPECIAL;
+          default -> Opcode.INVOKEVIRTUAL;
+        };
+    Consumer<CodeBuilder> body =
+        code -> {
+          if (opcode == Opcode.INVOKESPECIAL) {
+            code.new_(type.returnType()).dup();
+          }
+          for (int index = 0; index < type.parameterCount(); index++) {
+            code.loadLocal(TypeKind.from(type.parameterType(index)), code.parameterSlot(index));
+          }
+          writer.accept(code, opcode);
+          code.return_(TypeKind.from(type.returnType()));
+        };
+    String name = "sealflow$portable$" + bridges.size();
+    bridges.add(builder -> builder.withMethodBody(name, type, BRIDGE_FLAGS, body));
+    Kind kind = model.flags().has(AccessFlag.INTERFACE) ? Kind.INTERFACE_STATIC : Kind.STATIC;
+    return MethodHandleDesc.ofMethod(kind, model.thisClass().asSymbol(), name, type);
+  }
+}

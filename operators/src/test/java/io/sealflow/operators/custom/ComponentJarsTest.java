@@ -1,0 +1,91 @@
+package io.sealflow.operators.custom;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.model.RuleVersion;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ComponentJarsTest {
+  /** The runtime has another class {@code JsonToken}. */
+  private static final String SOURCE =
+      """
+      package com.fasterxml.jackson.core;
+      import java.util.*;
+      import java.util.stream.*;
+      interface JsonToken { static String getOrigin() { return "shipped"; } }
+      public class Subject {
+        public static class Provider implements JsonToken {}
+        public static Object evaluate() throws Exception { return %s; }
+      }
+      """;
+
+  private static final String CLASS_NAME = "com.fasterxml.jackson.core.Subject";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      JsonToken.getOrigin() | shipped
+      ServiceLoader.load(JsonToken.class).stream().count() | 1
+      Subject.class.getResource("Subject.class").openStream().read() | 202
+      IntStream.range(0, 700).allMatch(x -> Math.exp(x) == StrictMath.exp(x)) | true
+      DoubleStream.of(1).map(Math::exp).sum() | 2.7182818284590455
+      Stream.of("I").map(String::toLowerCase).toList() + "i".toUpperCase() | [i]I
+      String.format("%.1f", 1.5) + " %.1f".formatted(2.5) | 1.5 2.5
+      Stream.of("0.0").map(java.text.DecimalFormat::new).toList().get(0).format(1.5) | 1.5
+      java.time.ZoneId.systemDefault() + " " + Locale.getDefault(Locale.Category.FORMAT) | Z en_US
+      """)
+  void resultDependsOnlyOnTheJars(String expression, String expected) throws Exception {
+    List<byte[]> jars = compileJar(expression);
+    assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
+    assertThat(ComponentJars.hasCorrectedResults(jars)).isTrue();
+  }
+
+  @Test
+  void earlierRulesKeepTheRuntimesLibrariesAndDefaults() throws Exception {
+    List<byte[]> jars = compileJar("JsonToken.class.isEnum() + \" %.1f\".formatted(1.5)");
+    assertThat(evaluateInTurkish(jars, RuleVersion.V3)).isEqualTo("true 1,5");
+  }
+
+  @Test
+  void namesCallsWithoutAReplacement() throws Exception {
+    ClassLoader loader = ComponentJars.createClassLoader(compileJar("Calendar.getInstance()"));
+    assertThat(ComponentJars.findUnportableCalls(CLASS_NAME, loader))
+        .containsExactly("java.util.Calendar.getInstance");
+  }
+
+  private static String evaluateInTurkish(List<byte[]> jars, RuleVersion rules) throws Exception {
+    ClassLoader loader = ComponentJars.selectLoader(ComponentJars.createClassLoader(jars), rules);
+    Locale original = Locale.getDefault();
+    Locale.setDefault(Locale.of("tr"));
+    try {
+      return loader.loadClass(CLASS_NAME).getMethod("evaluate").invoke(null).toString();
+    } finally {
+      Locale.setDefault(original);
+    }
+  }
+
+  private List<byte[]> compileJar(String expression) throws Exception {
+    Path classes = directory.resolve("classes");
+    Path services = Files.createDirectories(classes.resolve("META-INF/services"));
+    Files.writeString(
+        services.resolve("com.fasterxml.jackson.core.JsonToken"), CLASS_NAME + "$Provider");
+    Path source =
+        Files.writeString(directory.resolve("Subject.java"), SOURCE.formatted(expression));
+    Path jar = directory.resolve("subject.jar");
+    MutationTrackingTest.runTool(
+        "javac", "-proc:none", "-d", classes.toString(), source.toString());
+    MutationTrackingTest.runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    return List.of(Files.readAllBytes(jar));
+  }
+}
