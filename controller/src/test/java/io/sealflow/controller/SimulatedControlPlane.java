@@ -1,5 +1,6 @@
 package io.sealflow.controller;
 
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -175,6 +176,14 @@ final class SimulatedControlPlane {
 
   void deploy(int producerCount, long sessionTimeoutMillis) {
     deploy(createTopology(TIMED_SEAL, producerCount, sessionTimeoutMillis, 1, Sink.UNTIL_CONSUMED));
+  }
+
+  /** Deploys a source with {@code groups}, whose own session timeout is 10 s. */
+  void deployGroups(List<ProducerGroup> groups) {
+    Topology base = createTopology(TIMED_SEAL, 0, 10_000, 1, Sink.UNTIL_CONSUMED);
+    List<String> names = groups.stream().flatMap(group -> group.members().stream()).toList();
+    Source source = new Source(SOURCE, SCHEMA, TIMED_SEAL, names, 10_000, Map.of(), 0, List.of(), null, groups, 0);
+    deploy(new Topology(base.name(), List.of(source), base.stages(), base.feeds(), base.outputs(), base.sinks()));
   }
 
   void deploy(Topology topology) {

@@ -1,5 +1,9 @@
 package io.sealflow.controller;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
+import io.sealflow.protocol.topology.ProducerGroup;
+import java.util.stream.IntStream;
 import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,7 +152,7 @@ class StallAlarmTest {
 
   @Test
   void staggeredProducersAreNamedOnlyAfterAMissedMark() {
-    cluster.deploy(3, 10_000);
+    deployWithSealPeriods(45, 45, 45);
     List<Producer> producers = Stream.of("0", "1", "2").map(cluster::openProducer).toList();
     for (int second = 0; second < 135; second++) {
       if (second % 45 < 6 && second % 45 % 2 == 0) {
@@ -170,7 +174,7 @@ class StallAlarmTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newLeaderNamesAProducerOnlyAfterAMissedMark(boolean isOtherFinished) {
-    cluster.deploy(2, 10_000);
+    deployWithSealPeriods(100, 100);
     Producer foremost = cluster.openProducer("0");
     Producer other = cluster.openProducer("1");
     cluster.waitFor(foremost.seal(1000));
@@ -222,7 +226,7 @@ class StallAlarmTest {
   @ParameterizedTest
   @CsvSource({"45, 45", "1, 200"})
   void onlyProducerIsNotNamedWhileItSealsRarely(int firstSealSecond, int periodSeconds) {
-    cluster.deploy(1, 10_000);
+    deployWithSealPeriods(periodSeconds);
     Producer producer = cluster.openProducer("0");
     for (int second = 1; second < 4 * periodSeconds; second++) {
       producer.send(List.of(1L, second * 1000L));
@@ -244,7 +248,7 @@ class StallAlarmTest {
   void onlyProducerIsNotNamedWhileItSealsEachWindowLate(int quickSealCount) {
     long windowMillis = 300_000;
     long latenessMillis = 150_000;
-    cluster.deploy(1, 10_000);
+    deployWithSealPeriods(300);
     Producer producer = cluster.openProducer("0");
     for (int window = 1; window <= quickSealCount; window++) {
       producer.seal(window * windowMillis);
@@ -304,6 +308,108 @@ class StallAlarmTest {
     }
 
     assertThat(getStalls().toString()).contains("producers do not seal");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "60, 60"})
+  void onlyTheProducerThatStopsSealingIsNamed(int declaredSeconds, int periodSeconds) {
+    deployWithSealPeriods(0, declaredSeconds, 0);
+    List<Producer> producers = Stream.of("0", "1", "2").map(cluster::openProducer).toList();
+    for (int second = 1; second < 300; second++) {
+      producers.get(0).seal(second * 1000L);
+      if (second % periodSeconds == 0) {
+        producers.get(1).seal(second * 1000L);
+      }
+      if (second <= 150) {
+        producers.get(2).seal(second * 1000L);
+      }
+      cluster.runForSeconds(1);
+      if (second < 175) {
+        assertThat(getSourceStalls()).as("at %d s", second).isEmpty();
+      } else if (second >= 185) {
+        assertThat(getSourceStalls().toString())
+            .as("at %d s", second)
+            .contains("what the others have: '2'.", "one that still sends joins again");
+      }
+    }
+  }
+
+  @Test
+  void producerIsNamedWhileItsLagGrows() {
+    cluster.deploy(2, 10_000);
+    Producer punctual = cluster.openProducer("0");
+    Producer slow = cluster.openProducer("1");
+    for (int second = 0; second < 600; second++) {
+      punctual.seal(second * 1000L);
+      slow.seal(second / 20 * 1000L);
+      cluster.runForSeconds(1);
+      if (second >= 75) {
+        assertThat(getSourceStalls().toString()).as("at %d s", second).contains("have: '1'.");
+      }
+    }
+
+    slow.seal(600_000);
+    cluster.runForSeconds(3);
+    assertThat(getSourceStalls()).isEmpty();
+  }
+
+  /** The second case is a replay at a tenth of the original speed. */
+  @ParameterizedTest
+  @CsvSource({"1000, 120", "100, 5"})
+  void constantLagIsNoStall(long millisPerSeal, int lagSealCount) {
+    cluster.deploy(2, 10_000);
+    Producer foremost = cluster.openProducer("0");
+    Producer other = cluster.openProducer("1");
+    for (int second = 0; second < 200; second++) {
+      foremost.seal((second + lagSealCount) * millisPerSeal);
+      other.seal(second * millisPerSeal);
+      cluster.runForSeconds(1);
+      assertThat(getSourceStalls()).as("at %d s", second).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void alarmOutlastsTheLeaderAndEndsWithItsCause(StallCause cause) {
+    cluster.deploy(2, Source.NO_TIMEOUT);
+    Producer first = cluster.openProducer("0");
+    Producer second = cluster.openProducer("1");
+    cluster.waitFor(second.seal(1));
+    if (cause == StallCause.SILENT) {
+      second.abort();
+    }
+    for (long time = 1000; time <= 45_000; time += 1000) {
+      first.send(List.of(1L, time));
+      first.seal(cause == StallCause.NOT_SEALING ? 1 : time);
+      cluster.runForSeconds(1);
+    }
+    List<Stall> expected = getSourceStalls();
+    assertThat(expected).hasSize(1);
+
+    cluster.consensus.deposeLeader();
+    for (int sample = 0; sample < 40; sample++) {
+      assertThat(getSourceStalls()).as("after %d s", sample).isEqualTo(expected);
+      cluster.runForSeconds(1);
+    }
+
+    first.seal(46_000);
+    cluster.openProducer("1").seal(46_000);
+    cluster.runForSeconds(3);
+    assertThat(getSourceStalls()).isEmpty();
+    cluster.consensus.deposeLeader();
+    assertThat(getSourceStalls()).isEmpty();
+  }
+
+  /** Declares producer n in a group of its own, with the n-th period; 0 declares none. */
+  private void deployWithSealPeriods(int... periodSeconds) {
+    cluster.deployGroups(
+        IntStream.range(0, periodSeconds.length)
+            .mapToObj(index -> new ProducerGroup("group" + index, List.of("" + index), ProducerGroup.INHERITED, periodSeconds[index] * 1000L))
+            .toList());
+  }
+
+  private List<Stall> getSourceStalls() {
+    return getStalls().stream().filter(stall -> stall.subject().equals(SOURCE)).toList();
   }
 
   private void sendAndLeave(long eventTime, long sealTime) {

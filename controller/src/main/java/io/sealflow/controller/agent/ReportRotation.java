@@ -1,5 +1,6 @@
 package io.sealflow.controller.agent;
 
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.topology.Source;
@@ -23,8 +24,13 @@ public final class ReportRotation {
   /** Returns whether the reports of {@code source} rotate, if it has {@code producerCount} logs. */
   public static boolean isUsed(Source source, int producerCount) {
     return producerCount >= MIN_PRODUCER_COUNT
-        && (source.sessionTimeoutMillis() == Source.NO_TIMEOUT
-            || source.sessionTimeoutMillis() >= MIN_SESSION_TIMEOUT.toMillis());
+        && allowsRotation(source.sessionTimeoutMillis())
+        && source.namedGroups().stream().allMatch(group -> allowsRotation(group.sessionTimeoutMillis()));
+  }
+
+  private static boolean allowsRotation(long timeoutMillis) {
+    return timeoutMillis == Source.NO_TIMEOUT || timeoutMillis == ProducerGroup.INHERITED
+        || timeoutMillis >= MIN_SESSION_TIMEOUT.toMillis();
   }
 
   /**

@@ -1,13 +1,13 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.metadata.ProducerRecord.State;
+import java.util.Objects;
 import io.sealflow.controller.agent.NodeMessages.LogReport;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */
@@ -38,32 +38,25 @@ final class ProducerEntry {
   long lastMarkNanos;
   long lastContactNanos = NEVER;
 
-  /** When the time of all its keys last advanced in this term. */
-  long lastTimeMarkNanos = NEVER;
+  /** Why an alarm names it, or null. Its record follows this value. */
+  ProducerRecord.@Nullable StallCause stallCause;
 
-  /** The time between its last two such advances, or {@link #NEVER}. */
-  long markPeriodNanos = NEVER;
+  /** Null until the first check for stalls since it joined. */
+  @Nullable SealDelay sealDelay;
 
-  /** The event time that its last such advance in this term has sealed, or null if unknown. */
-  @Nullable Duration lastMarkAdvance;
-
-  private long timeMarkCount;
-
-  /** Whether an alarm names it for not sealing. */
-  boolean isOverdue;
+  /** When a silent majority last paused its timeout. */
+  long lastPauseNanos = NEVER;
 
   /** When the producer last joined or asked to open its log, or when this term began. */
   long sessionStartNanos;
 
   long nextResendNanos = NEVER;
 
-  /** When the name joined or this term began, or {@link #NEVER} if the pipeline declares it. */
-  long joinNanos = NEVER;
+  Lease lease;
 
-  /** When it first appended a new event or seal since {@link #joinNanos}, or {@link #NEVER}. */
-  long firstAppendNanos = NEVER;
+  /** Null until a call to join has been answered since its state changed or this term began. */
+  private @Nullable State stateAfterWithdrawal;
 
-  long lastAppendNanos = NEVER;
   private long lastSequence = -1;
 
   /** Covers the entries below {@link #eventTimesOffset}. */
@@ -75,27 +68,39 @@ final class ProducerEntry {
     this.record = record;
     lastMarkNanos = nowNanos;
     sessionStartNanos = nowNanos;
-    if (record.markPeriodMillis() > 0) {
-      markPeriodNanos = TimeUnit.MILLISECONDS.toNanos(record.markPeriodMillis());
+    lease = new Lease(nowNanos);
+    stallCause = record.stallCause();
+  }
+
+  /** Takes a later committed record of the same name. */
+  void setRecord(ProducerRecord next, long nowNanos) {
+    if (next.state() != record.state()) {
+      sessionStartNanos = nowNanos;
+      lease = new Lease(nowNanos);
+      stallCause = null;
+      sealDelay = null;
+      stateAfterWithdrawal = null;
     }
+    record = next;
+  }
+
+  void recordExplicitJoin() {
+    stateAfterWithdrawal = State.MEMBER;
+  }
+
+  /** Records that the name has joined only so that a gateway can run a request. */
+  void recordImplicitJoin(State previousState) {
+    stateAfterWithdrawal = Objects.requireNonNullElse(stateAfterWithdrawal, previousState);
+  }
+
+  /** Returns the state before an implicit join, or MEMBER if the membership has another reason. */
+  State getStateAfterWithdrawal() {
+    return Objects.requireNonNullElse(stateAfterWithdrawal, State.MEMBER);
   }
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */
   void addMarks(SealMap newMarks, long offset, SealMap closed, long nowNanos) {
-    long previousTime = marks.getMinTime();
     marks = pruner.pruneMarks(marks.union(newMarks), region -> region.omitKnown(closed));
-    if (marks.getMinTime() > previousTime) {
-      long intervalNanos = lastTimeMarkNanos == NEVER ? NEVER : nowNanos - lastTimeMarkNanos;
-      // A term's first advance may be an earlier mark, so the interval after it is a lower bound.
-      timeMarkCount++;
-      markPeriodNanos =
-          timeMarkCount <= 2 ? Math.max(markPeriodNanos, intervalNanos) : intervalNanos;
-      lastTimeMarkNanos = nowNanos;
-      lastMarkAdvance =
-          previousTime == SealMap.OPEN
-              ? null
-              : Duration.ofMillis(marks.getMinTime()).minusMillis(previousTime);
-    }
     marksOffset = offset;
     history.addMark(new MarkPosition(marks.getMinTime(), getMarksEndOffset(), 0), nowNanos);
   }
@@ -142,8 +147,7 @@ final class ProducerEntry {
         report.committedOffset() > record.endOffset() ? report.lastSequence() : -1;
     if (reportedSequence > lastSequence || hasNewSeal) {
       lastSequence = Math.max(lastSequence, reportedSequence);
-      firstAppendNanos = firstAppendNanos == NEVER ? nowNanos : firstAppendNanos;
-      lastAppendNanos = nowNanos;
+      lease.recordAppend(nowNanos);
     }
   }
 

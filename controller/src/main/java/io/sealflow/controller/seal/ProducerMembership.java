@@ -1,5 +1,7 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.control.MembershipRequests.WithdrawJoin;
+import io.sealflow.protocol.control.MembershipRequests.Membership;
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
@@ -51,25 +53,15 @@ public final class ProducerMembership implements ProducerAdmission {
 
   private record Name(int source, String producer) {}
 
-  /** {@code onCommitted} gets null for the removal of a name that has been retired meanwhile. */
-  private record Request(
-      State state,
-      boolean hasSessionTimeout,
-      boolean isProxied,
-      Consumer<@Nullable ProducerRecord> onCommitted) {
-    Request(State state, Consumer<@Nullable ProducerRecord> onCommitted) {
-      this(state, true, false, onCommitted);
-    }
-  }
-
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final SealProgress progress;
   // The requests for one producer take effect in the order of their arrival.
-  private final Map<Name, Deque<Request>> requests = new LinkedHashMap<>();
+  private final Map<Name, Deque<MembershipRequest>> requests = new LinkedHashMap<>();
   private final Throttle throttle;
   private final LogCloser logCloser;
   private boolean isCommitting;
+  private int pendingDeclarationCount;
   private Predicate<Source> isAdmissionDelayed = _ -> false;
   private Runnable commitListener = () -> {};
 
@@ -81,19 +73,64 @@ public final class ProducerMembership implements ProducerAdmission {
     throttle = new Throttle(context.getLoop(), Duration.ofMillis(20), this::processRequests);
     context.setCallHandler(SetMembership.class, this::setMembership);
     context.setCallHandler(RemoveObsoleteProducers.class, this::removeObsoleteProducers);
+    context.setCallHandler(WithdrawJoin.class, this::withdrawJoin);
     context.addMetadataListener(
         change -> {
           if (!requests.isEmpty() && change.affects(RecordKey.Kind.WRITTEN_LOG)) {
             throttle.requestRun();
           }
+          if (change.affects(RecordKey.Kind.DEPLOYMENT)) {
+            progress.getSources().forEach(this::applyDeclarations);
+          }
         });
     logCloser = logCloserFactory.start(context, this);
+    progress.getSources().forEach(this::applyDeclarations);
+  }
+
+  /**
+   * Adds the names that a replacement has declared, and then removes those that it has dropped.
+   * Each record stores that this has happened, so later changes by an operator last.
+   */
+  private void applyDeclarations(SourceProgress source) {
+    if (source.getSource().namedGroups().isEmpty()) {
+      return;
+    }
+    ProducerGroups groups = source.getGroups();
+    Set<String> names = new LinkedHashSet<>(groups.getDeclaredNames());
+    source.getProducers().forEach(producer -> names.add(producer.record.name()));
+    for (String producer : names) {
+      ProducerEntry entry = source.findProducer(producer);
+      Name name = new Name(source.getIndex(), producer);
+      boolean isDeclared = groups.isDeclared(producer);
+      if (entry == null || groups.wasDeclared(entry.record) != isDeclared || hasDeclarationRequest(name)) {
+        pendingDeclarationCount += isDeclared ? 1 : 0;
+        addRequest(
+name, MembershipRequest.createDeclaration(isDeclared, entry == null || entry.record.hasSessionTimeout(),_ -> pendingDeclarationCount -= isDeclared ? 1 : 0));
+      }
+    }
+  }
+
+  private boolean hasDeclarationRequest(Name name) {
+    Deque<MembershipRequest> queue = requests.get(name);
+    return queue != null && queue.stream().anyMatch(MembershipRequest::isDeclaration);
   }
 
   @Override
   public void admitProducer(JoinSource join, Consumer<ProducerRecord> onMember) {
+    SourceProgress source = progress.findSource(join.source());
+    ProducerEntry entry = source.findProducer(join.producer());
+    State previousState = entry == null ? State.REMOVED : entry.record.state();
     admitProducer(
-        join.source(), join.producer(), join.hasSessionTimeout(), join.isProxied(), onMember);
+        join.source(), join.producer(), join.hasSessionTimeout(), join.isProxied(),
+        record -> {
+          ProducerEntry member = source.requireProducer(record.name());
+          if (!join.isContinuation()) {
+            member.recordExplicitJoin();
+          } else if (previousState != State.MEMBER) {
+            member.recordImplicitJoin(previousState);
+          }
+          onMember.accept(record);
+        });
   }
 
   private void admitProducer(
@@ -116,11 +153,10 @@ public final class ProducerMembership implements ProducerAdmission {
     }
     Name name = new Name(sourceProgress.getIndex(), producer);
     ProducerEntry entry = sourceProgress.findProducer(producer);
-    Request request =
-        new Request(
-            State.MEMBER,
+    MembershipRequest request =
+        MembershipRequest.createJoin(
             hasSessionTimeout,
-            isProxied && (entry == null || !sourceProgress.isDeclared(entry)),
+            isProxied && !sourceProgress.getGroups().isDeclared(producer),
             record -> onMember.accept(Objects.requireNonNull(record)));
     if (entry == null) {
       validateNewProducer(sourceProgress, producer);
@@ -139,7 +175,7 @@ public final class ProducerMembership implements ProducerAdmission {
   public void requireMembership(String source, String producer) {
     SourceProgress sourceProgress = progress.findSource(source);
     ProducerEntry entry = sourceProgress.findProducer(producer);
-    Deque<Request> queue = requests.get(new Name(sourceProgress.getIndex(), producer));
+    Deque<MembershipRequest> queue = requests.get(new Name(sourceProgress.getIndex(), producer));
     if (entry == null
         || !entry.record.isMember()
         || (queue != null && queue.stream().anyMatch(each -> each.state() == State.REMOVED))) {
@@ -162,13 +198,14 @@ public final class ProducerMembership implements ProducerAdmission {
   @Override
   public boolean isRemovalPending(LogId log) {
     ProducerRecord producer = metadata.getProducer(log);
-    Deque<Request> queue =
+    Deque<MembershipRequest> queue =
         producer == null ? null : requests.get(new Name(producer.source(), producer.name()));
     return queue != null && queue.getFirst().state() != State.MEMBER;
   }
 
-  boolean isCommitting() {
-    return isCommitting;
+  /** Returns whether a step would conflict with a change, or omit a newly declared member. */
+  boolean isBlockingSteps() {
+    return isCommitting || pendingDeclarationCount > 0;
   }
 
   /** Selects the sources whose producers must repeat their request to join. */
@@ -185,7 +222,7 @@ public final class ProducerMembership implements ProducerAdmission {
   void removeFinishedProducer(ProducerRecord producer) {
     Name name = new Name(producer.source(), producer.name());
     if (!requests.containsKey(name)) {
-      addRequest(name, new Request(State.REMOVED, _ -> {}));
+      addRequest(name, MembershipRequest.createRemoval(State.REMOVED, _ -> {}));
     }
   }
 
@@ -193,7 +230,7 @@ public final class ProducerMembership implements ProducerAdmission {
   void expireProducer(ProducerRecord producer) {
     Name name = new Name(producer.source(), producer.name());
     if (!requests.containsKey(name)) {
-      addRequest(name, new Request(State.EXPIRED, _ -> {}));
+      addRequest(name, MembershipRequest.createRemoval(State.EXPIRED, _ -> {}));
     }
   }
 
@@ -203,7 +240,7 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   private void cancelExpiry(Name name) {
-    Deque<Request> queue = requests.get(name);
+    Deque<MembershipRequest> queue = requests.get(name);
     if (queue != null
         && queue.removeIf(request -> request.state() == State.EXPIRED)
         && queue.isEmpty()) {
@@ -234,13 +271,28 @@ public final class ProducerMembership implements ProducerAdmission {
           request.source(),
           request.producer(),
           hasSessionTimeout,
-          isProxied,
-          _ -> call.reply(new Done()));
+isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(); call.reply(new Done()); });
       return;
     }
     addRequest(
         new Name(source.getIndex(), source.requireProducer(request.producer()).record.name()),
-        new Request(State.REMOVED, _ -> call.reply(new Done())));
+        MembershipRequest.createRemoval(State.REMOVED, _ -> call.reply(new Done())));
+  }
+
+  private void withdrawJoin(WithdrawJoin request, IncomingCall<Membership> call) {
+    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    SourceProgress source = progress.findSource(request.source());
+    ProducerEntry entry = source.requireProducer(request.producer());
+    State previousState = entry.getStateAfterWithdrawal();
+    boolean hasEarlierEntries =
+        metadata.getWrittenLog(entry.record.getLog()).baseOffset() > entry.record.endOffset();
+    Name name = new Name(source.getIndex(), request.producer());
+    if (previousState == State.MEMBER || hasEarlierEntries) {
+      call.reply(new Membership(entry.record.isMember() && !isRemovalPending(entry.record.getLog())));
+      return;
+    }
+    addRequest(name, MembershipRequest.createWithdrawal(previousState, request.sessionId(),
+            record -> call.reply(new Membership(record != null && record.isMember()))));
   }
 
   private void removeObsoleteProducers(RemoveObsoleteProducers request, IncomingCall<Done> call) {
@@ -262,8 +314,7 @@ public final class ProducerMembership implements ProducerAdmission {
     for (Name name : List.copyOf(pendingNames)) {
       addRequest(
           name,
-          new Request(
-              State.REMOVED,
+          MembershipRequest.createRemoval(State.REMOVED,
               _ -> {
                 if (pendingNames.remove(name) && pendingNames.isEmpty()) {
                   call.reply(new Done());
@@ -277,7 +328,7 @@ public final class ProducerMembership implements ProducerAdmission {
     return inputs.owner() == null ? null : inputs.externalInput();
   }
 
-  private void addRequest(Name name, Request request) {
+  private void addRequest(Name name, MembershipRequest request) {
     requests.computeIfAbsent(name, _ -> new ArrayDeque<>()).add(request);
     throttle.requestRun();
   }
@@ -313,10 +364,10 @@ public final class ProducerMembership implements ProducerAdmission {
 
   private void completeRequests(Name name) {
     ProducerEntry entry = progress.getSources().get(name.source()).findProducer(name.producer());
-    Deque<Request> queue = requests.get(name);
+    Deque<MembershipRequest> queue = requests.get(name);
     ProducerRecord record = entry == null ? null : entry.record;
     while (queue != null && isSatisfied(queue.getFirst(), record)) {
-      Request request = queue.removeFirst();
+      MembershipRequest request = queue.removeFirst();
       if (queue.isEmpty()) {
         requests.remove(name);
       }
@@ -325,18 +376,10 @@ public final class ProducerMembership implements ProducerAdmission {
     }
   }
 
-  private static boolean isSatisfied(Request request, @Nullable ProducerRecord record) {
-    if (record == null) {
-      return request.state() != State.MEMBER;
-    }
-    return switch (request.state()) {
-      case MEMBER ->
-          record.isMember()
-              && record.hasSessionTimeout() == request.hasSessionTimeout()
-              && (record.isEstablished() || record.isProxied() == request.isProxied());
-      case EXPIRED -> !record.isMember() || !record.hasSessionTimeout();
-      case REMOVED -> record.state() == State.REMOVED;
-    };
+  private boolean isSatisfied(MembershipRequest request, @Nullable ProducerRecord record) {
+    return record == null
+        ? request.state() != State.MEMBER
+        : request.isSatisfiedBy(record, progress.getSources().get(record.source()).getGroups(), metadata.getWrittenLog(record.getLog()));
   }
 
   private void addChanges(SourceProgress source, Transaction transaction, List<LogId> openLogs) {
@@ -352,10 +395,10 @@ public final class ProducerMembership implements ProducerAdmission {
     long floorTime =
         requests.isEmpty()
             ? SealMap.OPEN
-            : ShortSessions.findFloorTime(source, context.getLoop().getWallClockMillis());
+            : source.findFloorTime(context.getLoop().getWallClockMillis());
     MembershipHistory history = new MembershipHistory(context, source.getIndex(), transaction);
     long maxVersion = version + history.getMaxBatchSize();
-    for (Map.Entry<Name, Deque<Request>> pending : requests.entrySet()) {
+    for (Map.Entry<Name, Deque<MembershipRequest>> pending : requests.entrySet()) {
       Name name = pending.getKey();
       if (name.source() != source.getIndex() || version == maxVersion) {
         continue;
@@ -363,11 +406,11 @@ public final class ProducerMembership implements ProducerAdmission {
       ProducerEntry entry = source.findProducer(name.producer());
       ProducerRecord previous =
           entry == null ? allocation.allocateLog(name.producer()) : entry.record;
-      Request request = pending.getValue().getFirst();
-      boolean mayBeShort = !previous.isMember() && request.hasSessionTimeout();
-      ProducerRecord changed =
-          changeState(
-              previous, request, mayBeShort ? closed.union(SealMap.ofAllKeys(floorTime)) : closed);
+      MembershipRequest request = pending.getValue().getFirst();
+      ProducerRecord changed = changeState(previous, request, closed);
+      if (changed.isMember() && !previous.isMember() && source.getGroups().canExpire(changed)) {
+        changed = changed.withFloor(closed.union(SealMap.ofAllKeys(floorTime)));
+      }
       WrittenLog log = metadata.getWrittenLog(changed.getLog());
       if (!changed.isMember()) {
         if (log.status() != WrittenLog.Status.CLOSED) {
@@ -401,7 +444,7 @@ public final class ProducerMembership implements ProducerAdmission {
     }
   }
 
-  private ProducerRecord changeState(ProducerRecord record, Request request, SealMap floor) {
+  private ProducerRecord changeState(ProducerRecord record, MembershipRequest request, SealMap floor) {
     boolean isJoin = request.state() == State.MEMBER;
     return new ProducerRecord(
         record.source(),
@@ -412,8 +455,7 @@ public final class ProducerMembership implements ProducerAdmission {
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout(),
         !isJoin || !record.isEstablished(),
-        record.markPeriodMillis(),
-        request.isProxied());
+0, request.isProxied(), request.isDeclaration() ? Boolean.valueOf(isJoin) : record.isDeclared(), isJoin ? record.stallCause() : null);
   }
 
   /** Returns the coordinator of written logs that this object has started. */

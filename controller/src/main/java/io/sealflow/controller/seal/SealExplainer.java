@@ -59,7 +59,7 @@ public final class SealExplainer {
         producer.lastContactNanos == ProducerEntry.NEVER
             ? ProducerStatus.NEVER
             : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastContactNanos),
-        producer.isOverdue);
+        producer.stallCause != null);
   }
 
   /** Undoes the membership changes that came after the partition had closed. */

@@ -59,6 +59,11 @@ public final class SealProgress {
     return sources;
   }
 
+  /** Returns the members of all sources. */
+  List<ProducerEntry> getMembers() {
+    return sources.stream().flatMap(source -> source.getMembers().stream()).toList();
+  }
+
   SourceProgress findSource(String name) {
     return sources.get(TopologyLookup.findSource(metadata, name));
   }

@@ -1,191 +1,187 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.controller.leader.LeaderContext;
-import io.sealflow.controller.store.MetadataStore;
-import io.sealflow.controller.store.Transaction;
-import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Expires the members that no ingest node has heard from for their source's session timeout. While
- * most members are unreachable the fault is presumed to be in the cluster, and no timeout runs.
+ * Expires the members that no ingest node has heard from for the timeout of their group or lease.
+ * While most members are silent the fault is presumed to be in the cluster, and no timeout runs.
  */
 public final class SessionMonitor {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
-  private static final Duration MIN_UNREACHABLE_TIME = Duration.ofMillis(750);
-  private static final Duration MAX_UNREACHABLE_TIME = Duration.ofSeconds(2);
 
+  /** A member is silent after half its timeout, within these bounds. */
+  private static final Duration MIN_SILENCE = Duration.ofMillis(750);
+
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
   private static final int MAX_FINISHED_MEMBER_COUNT = 1024;
-  private static final long MAX_FLOOR_BYTES_PER_BATCH = 64 << 10;
 
-  /** An error of this size in a stored period raises no stall alarm. */
-  private static final long MARK_PERIOD_TOLERANCE_MILLIS = StallRequests.STALL_TIME.toMillis() / 2;
-
+  /** The time in which all ingest nodes report to a new leader. */
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
   private final EventLoop loop;
-  private final MetadataStore store;
   private final ClusterMetadata metadata;
-  private final long termStartNanos;
+  private final SealProgress progress;
   private final ProducerMembership membership;
-  private final Map<Integer, Long> lastPauseNanos = new HashMap<>();
+  private final MemberUpdates updates;
+  private final long termStartNanos;
 
   public SessionMonitor(
       LeaderContext context, SealProgress progress, ProducerMembership membership) {
+    this.progress = progress;
     this.membership = membership;
     loop = context.getLoop();
-    store = context.getStore();
     metadata = context.getMetadata();
+    updates = new MemberUpdates(context.getStore());
     termStartNanos = loop.getMonotonicNanos();
-    loop.scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
+    loop.scheduleRepeating(
+        CHECK_PERIOD,
+        () -> {
+          updates.commitChanges(progress.getMembers(), this::establishRenewedLease);
+          progress.getSources().forEach(this::checkSource);
+        });
   }
 
-  private void checkSource(SourceProgress progress) {
-    Source source = progress.getSource();
-    List<ProducerEntry> members = progress.getMembers();
-    updateMemberRecords(progress, members);
-    if (!progress.hasSessionTimeout()) {
-      return;
-    }
+  private ProducerRecord establishRenewedLease(ProducerEntry member) {
+    ProducerRecord record = member.record;
+    ProducerGroups groups = progress.getSources().get(record.source()).getGroups();
+    return !groups.isEstablished(record)
+            && member.lease.isRenewedBeyond(member, groups.getDeclaredTimeoutMillis(record))
+        ? record.toEstablished()
+        : record;
+  }
+
+  private void checkSource(SourceProgress source) {
+    List<ProducerEntry> members = source.getMembers();
+    removeFinishedMembers(source, members);
+    members.stream()
+        .collect(
+            Collectors.groupingBy(
+                member -> getTimeoutNanos(source, member), TreeMap::new, Collectors.toList()))
+        .forEach((timeoutNanos, peers) -> expireSilentMembers(source, peers, timeoutNanos));
+  }
+
+  private static long getTimeoutNanos(SourceProgress source, ProducerEntry member) {
+    long timeoutMillis = source.getGroups().getDeclaredTimeoutMillis(member.record);
+    return timeoutMillis == Source.NO_TIMEOUT
+        ? Long.MAX_VALUE
+        : TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  /** {@code members} are all members whose declared timeout is {@code timeoutNanos}. */
+  private void expireSilentMembers(
+      SourceProgress source, List<ProducerEntry> members, long timeoutNanos) {
     long nowNanos = loop.getMonotonicNanos();
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(source.sessionTimeoutMillis());
-    long unreachableNanos =
-        Math.clamp(
-            timeoutNanos / 2, MIN_UNREACHABLE_TIME.toNanos(), MAX_UNREACHABLE_TIME.toNanos());
-    removeFinishedMembers(members, nowNanos - timeoutNanos);
-    Predicate<ProducerEntry> isSilent =
-        member -> member.lastContactNanos < nowNanos - unreachableNanos;
-    if (isMajority(progress, isSilent, members)) {
-      lastPauseNanos.put(progress.getIndex(), nowNanos);
-      members.forEach(member -> membership.cancelExpiry(member.record));
-      return;
-    }
-
-    Predicate<ProducerEntry> isAwaited = findAwaitedMembers(progress, members);
-    long resumeNanos = lastPauseNanos.getOrDefault(progress.getIndex(), ProducerEntry.NEVER);
+    long silenceNanos = Math.clamp(timeoutNanos / 2, MIN_SILENCE.toNanos(), MAX_SILENCE.toNanos());
+    Predicate<ProducerEntry> isSilent = member -> member.lastContactNanos < nowNanos - silenceNanos;
+    boolean isPaused = hasSilentMajority(source, isSilent, timeoutNanos);
+    Set<String> unstartedImports = findUnstartedImports(source, members);
     for (ProducerEntry member : members) {
-      if (member.isFinished() || !isSilent.test(member) || isAwaited.test(member)) {
-        membership.cancelExpiry(member.record);
-        continue;
+      if (isPaused) {
+        member.lastPauseNanos = nowNanos;
       }
-
-      long silentSinceNanos =
-          Math.max(
-              resumeNanos,
-              Math.max(member.lastContactNanos, getStartNanos(progress, member, timeoutNanos)));
-      if (member.record.hasSessionTimeout() && nowNanos - silentSinceNanos >= timeoutNanos) {
+      if (isPaused
+          || !isSilent.test(member)
+          || member.isFinished()
+          || !source.getGroups().canExpire(member.record)
+          || unstartedImports.contains(member.record.name())) {
+        membership.cancelExpiry(member.record);
+      } else if (nowNanos - getTimeoutStartNanos(source, member, timeoutNanos) >= timeoutNanos) {
         membership.expireProducer(member.record);
       }
     }
   }
 
   /**
-   * A member states only in its first session that it has no timeout. Until then, a declared member
-   * has none if an import feeds another declared one, because the imports of several topics start
-   * in turn.
+   * Returns whether the timeouts of {@code timeoutNanos} pause. A silence is no sign of a fault if
+   * the member has finished, or if its group allows a longer one. Nor is that of a lease which is
+   * not established, unless there is no other member.
    */
-  private Predicate<ProducerEntry> findAwaitedMembers(
-      SourceProgress source, List<ProducerEntry> members) {
-    boolean hasImportedMember =
-        members.stream().anyMatch(member -> isImported(member.record) && source.isDeclared(member));
-    return member ->
-        hasImportedMember
-            && source.isDeclared(member)
-            && metadata.getWrittenLog(member.record.getLog()).epoch() == 0;
-  }
-
-  /** An import reserves its names. {@code withoutSessionTimeout} alone exempts no other member. */
-  private boolean isImported(ProducerRecord member) {
-    return !member.hasSessionTimeout()
-        && ProducerInputs.getRecord(metadata, member.source(), member.name()).owner() != null;
-  }
-
-  /**
-   * A new leader restarts the timeouts, except for short sessions whose silence an ingest node has
-   * reported. Those only wait for the reports of the other nodes.
-   */
-  private long getStartNanos(SourceProgress source, ProducerEntry member, long timeoutNanos) {
-    boolean isInherited =
-        member.sessionStartNanos <= termStartNanos
-            && member.lastContactNanos != ProducerEntry.NEVER
-            && !ShortSessions.isEstablished(source, member);
-    return isInherited
-        ? termStartNanos + Math.min(0, REPORT_DELAY.toNanos() - timeoutNanos)
-        : member.sessionStartNanos;
-  }
-
-  /**
-   * Short sessions that have ended are no sign of a fault, however many there are. Nor is the
-   * silence of a finished member a sign of either a fault or its absence. A gateway's idle session
-   * counts only while it is reachable.
-   */
-  private static boolean isMajority(
-      SourceProgress source, Predicate<ProducerEntry> isSilent, List<ProducerEntry> members) {
-    List<ProducerEntry> witnesses =
-        members.stream().filter(isSilent.and(ProducerEntry::isFinished).negate()).toList();
+  private static boolean hasSilentMajority(
+      SourceProgress source, Predicate<ProducerEntry> isSilent, long timeoutNanos) {
+    Predicate<ProducerEntry> mayBeSilent =
+        member -> member.isFinished() || getTimeoutNanos(source, member) > timeoutNanos;
+    List<ProducerEntry> candidates =
+        source.getMembers().stream().filter(isSilent.and(mayBeSilent).negate()).toList();
     List<ProducerEntry> established =
-        witnesses.stream()
+        candidates.stream()
             .filter(
                 member ->
-                    isSilent.test(member)
-                        ? ShortSessions.isEstablished(source, member)
-                        : ShortSessions.isLongLived(source, member))
+                    source.getGroups().isEstablished(member.record)
+                        || (!isSilent.test(member) && source.hasOutlastedTimeout(member)))
             .toList();
-    List<ProducerEntry> counted = established.isEmpty() ? witnesses : established;
+    List<ProducerEntry> counted = established.isEmpty() ? candidates : established;
     return 2 * counted.stream().filter(isSilent).count() > counted.size();
   }
 
   /**
-   * A later leader cannot tell for how long a silent member had been heard, or how rarely a member
-   * seals. The next check repeats a failed commit.
+   * An import waives the source's timeout for its whole group, because the imports of several
+   * topics start in turn. Returns the members of such groups that have never had a session.
    */
-  private void updateMemberRecords(SourceProgress source, List<ProducerEntry> members) {
-    Transaction transaction = store.beginTransaction();
-    long floorBytes = 0;
+  private Set<String> findUnstartedImports(SourceProgress source, List<ProducerEntry> members) {
+    Set<String> importedNames = new HashSet<>();
+    Set<String> unopenedNames = new HashSet<>();
     for (ProducerEntry member : members) {
       ProducerRecord record = member.record;
-      if (source.hasSessionTimeout()
-          && !member.record.isEstablished()
-          && member.joinNanos != ProducerEntry.NEVER
-          && member.record.hasSessionTimeout()
-          && ShortSessions.isEstablished(source, member)) {
-        record = record.toEstablished();
+      ProducerGroup group = source.getGroups().findGroup(record);
+      if (group == null || group.sessionTimeoutMillis() != ProducerGroup.INHERITED) {
+        continue;
       }
-      long periodMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, member.markPeriodNanos));
-      if (Math.abs(periodMillis - record.markPeriodMillis()) > MARK_PERIOD_TOLERANCE_MILLIS
-          && !member.isFinished()) {
-        record = record.withMarkPeriodMillis(periodMillis);
-      }
-      if (floorBytes < MAX_FLOOR_BYTES_PER_BATCH && !record.equals(member.record)) {
-        transaction.put(record);
-        floorBytes += member.record.floor().getEncodedBytes();
+      if (metadata.getWrittenLog(record.getLog()).epoch() == 0) {
+        unopenedNames.add(record.name());
+      } else if (!record.hasSessionTimeout()
+          && !importedNames.contains(record.name())
+          && ProducerInputs.getRecord(metadata, record.source(), record.name()).owner() != null) {
+        importedNames.addAll(group.members());
       }
     }
-    if (!transaction.isEmpty()) {
-      store.commit(transaction, _ -> {});
-    }
+    unopenedNames.retainAll(importedNames);
+    return unopenedNames;
+  }
+
+  /**
+   * A new leader restarts the timeouts of established members. Any other lease runs on from the
+   * last contact that the ingest nodes report, so that an election does not double its delay.
+   */
+  private long getTimeoutStartNanos(
+      SourceProgress source, ProducerEntry member, long timeoutNanos) {
+    boolean isInheritedLease =
+        member.sessionStartNanos <= termStartNanos
+            && member.lastContactNanos != ProducerEntry.NEVER
+            && !source.getGroups().isEstablished(member.record);
+    long startNanos =
+        isInheritedLease
+            ? termStartNanos + Math.min(0, REPORT_DELAY.toNanos() - timeoutNanos)
+            : member.sessionStartNanos;
+    return Math.max(startNanos, Math.max(member.lastContactNanos, member.lastPauseNanos));
   }
 
   /** Keeps short sessions that seal everything from filling the producer set. */
-  private void removeFinishedMembers(List<ProducerEntry> members, long maxContactNanos) {
+  private void removeFinishedMembers(SourceProgress source, List<ProducerEntry> members) {
+    long nowNanos = loop.getMonotonicNanos();
     members.stream()
-        .filter(member -> member.isFinished() && member.record.hasSessionTimeout())
+        .filter(member -> member.isFinished() && source.getGroups().canExpire(member.record))
         .sorted(
             Comparator.comparingLong((ProducerEntry member) -> member.sessionStartNanos).reversed())
         .skip(MAX_FINISHED_MEMBER_COUNT)
         .filter(
-            member -> Math.max(member.lastContactNanos, member.sessionStartNanos) < maxContactNanos)
+            member ->
+                nowNanos - Math.max(member.lastContactNanos, member.sessionStartNanos)
+                    > getTimeoutNanos(source, member))
         .forEach(member -> membership.removeFinishedProducer(member.record));
   }
 }

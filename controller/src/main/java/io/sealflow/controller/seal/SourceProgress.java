@@ -6,7 +6,6 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
-import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -18,12 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The committed marks of one source's producers, and the region that they all cover. */
 final class SourceProgress {
+  /** Time that is sealed further ahead of the wall clock follows it in steps of this size. */
   private static final long CLOCK_RESOLUTION_MILLIS = 1000;
 
   /** For each shard. Twice this is more than it gets between two steps in the steady state. */
@@ -37,17 +36,14 @@ final class SourceProgress {
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
-  private final Set<String> declaredNames;
+  private ProducerGroups groups;
   private int memberCount;
   private int expiredCount;
-
-  /** The key after the last proposed page, or null for the least key. */
-  private @Nullable SealKey nextPageKey;
 
   SourceProgress(int index, Source source) {
     this.index = index;
     this.source = source;
-    declaredNames = Set.copyOf(source.initialProducers());
+    groups = new ProducerGroups(source);
   }
 
   int getIndex() {
@@ -57,6 +53,7 @@ final class SourceProgress {
   /** Adopts the declaration of a new pipeline version, which has the same seal fields. */
   void setSource(Source declared) {
     source = declared;
+groups = new ProducerGroups(declared);
   }
 
   Source getSource() {
@@ -90,30 +87,52 @@ final class SourceProgress {
     return producers.stream().filter(producer -> producer.record.isMember()).toList();
   }
 
-  /** Returns whether the pipeline file lists {@code producer}. */
-  boolean isDeclared(ProducerEntry producer) {
-    return declaredNames.contains(producer.record.name());
+  ProducerGroups getGroups() {
+    return groups;
   }
 
-  /** Returns whether silent members are removed. */
-  boolean hasSessionTimeout() {
+  /** Returns whether a session of {@code member} has been heard for longer than its timeout. */
+  boolean hasOutlastedTimeout(ProducerEntry member) {
+    return member.record.isEstablished()
+        || member.lease.isHeldBeyond(member, groups.getDeclaredTimeoutMillis(member.record));
+  }
+
+  /**
+   * Returns the time that a joining producer starts with if it can expire: what would be closed
+   * without the recent leases, at most {@code wallClockMillis}. With only the closed time,
+   * overlapping leases would keep every window open (journal/short-sessions.md).
+   */
+  long findFloorTime(long wallClockMillis) {
     SealSpec seal = source.seal();
-    return source.sessionTimeoutMillis() != Source.NO_TIMEOUT && (seal == null || seal.isTimed());
+    if (seal == null || !seal.isTimed()) {
+      return SealMap.OPEN;
+    }
+    long maxTime = seal.roundDown(SealMap.ofAllKeys(wallClockMillis)).getMinTime();
+    return getMembers().stream()
+        .filter(member -> !member.isFinished() && determinesFloor(member))
+        .mapToLong(member -> Math.min(member.getSealedRegion().getMinTime(), maxTime))
+        .min()
+        .orElse(SealMap.OPEN);
   }
 
-  boolean hasExpiredProducer() {
-    return expiredCount > 0;
+  private boolean determinesFloor(ProducerEntry member) {
+    return groups.isDeclared(member.record.name())
+        || !groups.canExpire(member.record)
+        || (hasOutlastedTimeout(member) && member.hasSealedTime());
+  }
+
+  /** Returns whether more becomes closable when only the wall clock advances. */
+  boolean isLimitedByClock(long wallClockMillis) {
+    return expiredCount > 0 && memberCount > 0 && memberMarks.getIntersection().getMinTime() > wallClockMillis;
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
   void setRecord(ProducerRecord record, long nowNanos) {
-    boolean wasMember = false;
     if (record.index() == producers.size()) {
       producers.add(new ProducerEntry(record, nowNanos));
     } else {
       ProducerRecord previous = producers.get(record.index()).record;
-      wasMember = previous.isMember();
-      memberCount -= wasMember ? 1 : 0;
+      memberCount -= previous.isMember() ? 1 : 0;
       expiredCount -= previous.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
       if (!previous.name().equals(record.name())) {
         producersByName.remove(previous.name());
@@ -124,15 +143,7 @@ final class SourceProgress {
     expiredCount += record.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
     ProducerEntry producer = producers.get(record.index());
     producersByName.put(record.name(), producer);
-    if ((producer.record.isEstablished() || !record.isEstablished())
-        && producer.record.markPeriodMillis() == record.markPeriodMillis()) {
-      producer.sessionStartNanos = nowNanos;
-    }
-    producer.record = record;
-    if (!wasMember && !declaredNames.contains(record.name())) {
-      producer.joinNanos = nowNanos;
-      producer.firstAppendNanos = ProducerEntry.NEVER;
-    }
+    producer.setRecord(record, nowNanos);
     updateMemberMarks(producer);
   }
 
@@ -159,12 +170,17 @@ final class SourceProgress {
       return SealMap.EMPTY;
     }
     SealMap region = memberMarks.getIntersection();
-    if (hasExpiredProducer()) {
-      // An expired producer may return with current events, however far the others have sealed.
-      SealMap past = SealMap.ofAllKeys(wallClockMillis).roundDown(CLOCK_RESOLUTION_MILLIS);
-      region = region.intersect(seal.roundDown(past));
+    if (!isLimitedByClock(wallClockMillis)) {
+      return region;
     }
-    return region;
+    // An expired producer may return with current events, however far the others have sealed. The
+    // limit applies only to the time of all keys: keys that followed the clock would never close.
+    long sealedTime = region.getMinTime();
+    long resolutionMillis =
+        sealedTime <= wallClockMillis + CLOCK_RESOLUTION_MILLIS ? 1 : CLOCK_RESOLUTION_MILLIS;
+    long limitTime =
+        seal.roundDown(SealMap.ofAllKeys(wallClockMillis).roundDown(resolutionMillis)).getMinTime();
+    return region.mapTimes(time -> time == sealedTime ? limitTime : time);
   }
 
   /** Returns whether closing {@code region} after {@code closed} can release output. */
@@ -203,33 +219,17 @@ final class SourceProgress {
         : findFirstPage(closable, closure.region());
   }
 
-  /**
-   * Returns {@code closable}, or the first page of it that closes something if it is too large.
-   * While a producer is expired, closed pages advance again with the wall clock, so the search
-   * starts at {@link #nextPageKey} and wraps around.
-   */
-  private SealMap findFirstPage(SealMap closable, SealMap closed) {
+  /** Returns {@code closable}, or the first page of it that closes something if it is too large. */
+  private static SealMap findFirstPage(SealMap closable, SealMap closed) {
     SealMap region = closable.omitKnown(closed);
     if (region.getEncodedBytes() <= SealLimits.PAGE_BYTES) {
       return closable;
     }
-    SealKey firstKey = hasExpiredProducer() ? nextPageKey : null;
-    SealMap.Page page = findUnclosedPage(region, closed, firstKey);
-    if (firstKey != null && closed.covers(page.region())) {
-      page = findUnclosedPage(region, closed, null);
-    }
-    nextPageKey = page.next();
-    return page.region();
-  }
-
-  /** Returns the first page from {@code firstKey} that exceeds {@code closed}, or the last page. */
-  private static SealMap.Page findUnclosedPage(
-      SealMap region, SealMap closed, @Nullable SealKey firstKey) {
-    SealMap.Page page = region.getPage(firstKey, SealLimits.PAGE_BYTES);
+    SealMap.Page page = region.getPage(null, SealLimits.PAGE_BYTES);
     while (page.next() != null && closed.covers(page.region())) {
       page = region.getPage(page.next(), SealLimits.PAGE_BYTES);
     }
-    return page;
+    return page.region();
   }
 
   /** Returns the first time with {@code maxRowCount} rows before it, if there are twice as many. */

@@ -1,16 +1,17 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
+import io.sealflow.protocol.metadata.MembershipChange;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.StallRequests.Stall;
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ArchivedMarkPage;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,118 +22,105 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the sources whose windows have waited too long, and the producers that they wait for. */
 public final class SourceStalls {
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
-  private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
   private static final int MAX_LISTED_NAME_COUNT = 5;
-
-  /** A reason to wait, which has existed since {@code startNanos} without a step. */
-  private record Suspicion(long lastStep, long startNanos, Stall stall) {}
 
   private final LeaderContext context;
   private final SealProgress progress;
-  private final Map<Integer, Suspicion> suspicions = new HashMap<>();
-  private final Map<Integer, UnsealedEvents> unsealedEvents = new HashMap<>();
+  private final MemberUpdates updates;
+  private final long termStartNanos;
+  private final Map<Integer, OverdueMembers> overdueMembers = new HashMap<>();
 
   public SourceStalls(LeaderContext context, SealProgress progress) {
     this.context = context;
     this.progress = progress;
-    context
-        .getLoop()
-        .scheduleRepeating(CHECK_PERIOD, () -> progress.getSources().forEach(this::checkSource));
+    updates = new MemberUpdates(context.getStore());
+    termStartNanos = context.getLoop().getMonotonicNanos();
+    context.getLoop().scheduleRepeating(CHECK_PERIOD, this::checkSources);
   }
 
   public List<Stall> getStalls() {
-    List<Stall> stalls = new ArrayList<>();
-    long maxStartNanos = context.getLoop().getMonotonicNanos() - STALL_TIME.toNanos();
-    for (SourceProgress source : progress.getSources()) {
-      Suspicion suspicion = suspicions.get(source.getIndex());
-      if (suspicion != null && suspicion.startNanos() <= maxStartNanos) {
-        stalls.add(suspicion.stall());
-      }
+    return progress.getSources().stream()
+        .filter(this::hasOpenWindows)
+        .flatMap(source -> findStall(source).stream())
+        .toList();
+  }
+
+  /** A new leader reports the stored causes until the ingest nodes have reported to it. */
+  private void checkSources() {
+    long termAgeNanos = context.getLoop().getMonotonicNanos() - termStartNanos;
+    if (termAgeNanos >= OverdueMembers.MAX_HEARTBEAT_GAP.toNanos()) {
+      progress.getSources().forEach(this::checkSource);
+      updates.commitChanges(
+          progress.getMembers(), member -> member.record.withStallCause(member.stallCause));
     }
-    return stalls;
   }
 
   private void checkSource(SourceProgress source) {
-    SourceClosure closure = context.getMetadata().getClosure(source.getIndex());
-    List<ProducerEntry> lagging = new ArrayList<>();
-    Stall stall = findReasonToWait(source, closure, lagging);
-    source.getProducers().forEach(producer -> producer.isOverdue = false);
-    Suspicion previous = suspicions.remove(source.getIndex());
-    if (stall != null) {
-      long startNanos =
-          previous != null && previous.lastStep() == closure.lastStep()
-              ? previous.startNanos()
-              : context.getLoop().getMonotonicNanos();
-      suspicions.put(source.getIndex(), new Suspicion(closure.lastStep(), startNanos, stall));
-      if (context.getLoop().getMonotonicNanos() - startNanos >= STALL_TIME.toNanos()) {
-        lagging.forEach(member -> member.isOverdue = true);
+    boolean isAwaited =
+        hasOpenWindows(source)
+            && source.getProducers().stream().anyMatch(producer -> producer.committedOffset > 0);
+    List<ProducerEntry> active = new ArrayList<>();
+    for (ProducerEntry member : source.getMembers()) {
+      if (isAwaited && !member.isFinished()) {
+        active.add(member);
+      } else {
+        member.stallCause = null;
       }
     }
+    if (active.isEmpty()) {
+      overdueMembers.remove(source.getIndex());
+      return;
+    }
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    overdueMembers
+        .computeIfAbsent(
+            source.getIndex(), _ -> new OverdueMembers(source, context.getMetadata(), nowNanos))
+        .updateCauses(
+            active, findMaxAwaitedTime(source, active), nowNanos, context.getLoop().getWallClockMillis());
   }
 
-  /** Adds the members that the result names for not sealing to {@code lagging}. */
-  private @Nullable Stall findReasonToWait(
-      SourceProgress source, SourceClosure closure, List<ProducerEntry> lagging) {
-    if (source.getSource().seal() == null
-        || !context.getMetadata().isActiveSource(source.getIndex())
-        || closure.region().getMinTime() == SealMap.CLOSED
-        || source.getProducers().stream().allMatch(producer -> producer.committedOffset == 0)) {
-      return null;
+  private boolean hasOpenWindows(SourceProgress source) {
+    return source.getSource().seal() != null
+        && context.getMetadata().isActiveSource(source.getIndex())
+        && context.getMetadata().getClosure(source.getIndex()).region().getMinTime() != SealMap.CLOSED;
+  }
+
+  /** Names the members with the first cause that any member has. */
+  private Optional<Stall> findStall(SourceProgress source) {
+    if (source.getMemberCount() == 0) {
+      return findStallWithoutMembers(source);
+    }
+    return source.getMembers().stream()
+        .map(member -> member.stallCause)
+        .filter(Objects::nonNull)
+        .min(Comparator.naturalOrder())
+        .map(cause -> describeWait(source, cause));
+  }
+
+  private Optional<Stall> findStallWithoutMembers(SourceProgress source) {
+    ClusterMetadata metadata = context.getMetadata();
+    long version = metadata.getProducerSet(source.getIndex()).membershipVersion();
+    MembershipChange lastRemoval =
+        metadata.getRecord(MembershipChange.getKey(source.getIndex(), version), MembershipChange.class);
+    SourceClosure closure = metadata.getClosure(source.getIndex());
+    boolean hasLaterEntries =
+        source.getProducers().stream()
+            .anyMatch(producer -> producer.committedOffset > closure.getOffset(producer.record.index()));
+    if (lastRemoval == null
+        || context.getLoop().getWallClockMillis() - lastRemoval.wallClockMillis() < STALL_TIME.toMillis()
+        || !(hasLaterEntries || hasUnreleasedEvents(source, closure.region()))) {
+      return Optional.empty();
     }
     String name = source.getSource().name();
-    if (source.getMemberCount() == 0) {
-      boolean hasLaterEntries =
-          source.getProducers().stream()
-              .anyMatch(
-                  producer ->
-                      producer.committedOffset > closure.getOffset(producer.record.index()));
-      return hasLaterEntries || hasUnreleasedEvents(source, closure.region())
-          ? new Stall(
-              name,
-              "No window of source '%s' closes, because it has no producer.".formatted(name),
-              "Start a producer, or run 'sealflow seal %s --before TIME'.".formatted(name))
-          : null;
-    }
-    List<ProducerEntry> active =
-        source.getMembers().stream().filter(member -> !member.isFinished()).toList();
-    long minContactNanos = context.getLoop().getMonotonicNanos() - MAX_HEARTBEAT_GAP.toNanos();
-    List<ProducerEntry> silent =
-        active.stream().filter(member -> member.lastContactNanos < minContactNanos).toList();
-    if (!silent.isEmpty()) {
-      return describeWait(source, silent, "are silent", "Restart them");
-    }
-    lagging.addAll(findLaggingMembers(source, active, closure.region()));
-    if (!lagging.isEmpty()) {
-      boolean isArchiveFull =
-          active.stream().anyMatch(member -> member.isAtUnclosedLimit)
-              && ArchivedMarkPage.getFreeBytes(context.getMetadata()) <= 0;
-      String action =
-          isArchiveFull
-              ? "The cluster is at its limit of unclosed keys. Let them seal all keys after their last event"
-              : "Let them seal";
-      return describeWait(source, lagging, "have not sealed what the others have", action);
-    }
-    lagging.addAll(
-        unsealedEvents
-            .computeIfAbsent(source.getIndex(), _ -> new UnsealedEvents())
-            .findOverdueMembers(
-                source,
-                active,
-                findMaxAwaitedTime(source, active),
-                closure,
-                context.getLoop().getMonotonicNanos()));
-    return lagging.isEmpty()
-        ? null
-        : describeWait(
-            source,
-            lagging,
-            "do not seal, although its events have reached later windows",
-            "Let them seal");
+    return Optional.of(
+        new Stall(
+            name,
+            "No window of source '%s' closes, because it has no producer.".formatted(name),
+            "Start a producer, or run 'sealflow seal %s --before TIME'.".formatted(name)));
   }
 
   /** Returns whether {@code closed} ends before the window of the source's latest event does. */
@@ -165,75 +153,15 @@ public final class SourceStalls {
         .orElse(Long.MIN_VALUE);
   }
 
-  /**
-   * Returns the union of the marks of {@code members}. One page stands for the keys of a member
-   * with an archive, because a union of whole archives would block the event loop at every check.
-   */
-  private SealMap sampleMarks(SourceProgress source, List<ProducerEntry> members) {
-    Map<LogId, SealMap> samplesByLog = new HashMap<>();
-    for (ArchivedMarkPage page :
-        ArchivedMarkPage.getPages(context.getMetadata(), source.getIndex())) {
-      if (!page.region().isUniform()) {
-        samplesByLog.putIfAbsent(page.log(), page.region());
-      }
-    }
-    SealMap sealed = SealMap.EMPTY;
-    for (ProducerEntry member : members) {
-      sealed =
-          sealed
-              .union(samplesByLog.getOrDefault(member.record.getLog(), member.marks))
-              .union(SealMap.ofAllKeys(member.marks.getMinTime()));
-    }
-    return sealed;
-  }
-
-  /** Returns those of {@code active} that are behind in time or, if none is, in keys. */
-  private List<ProducerEntry> findLaggingMembers(
-      SourceProgress source, List<ProducerEntry> active, SealMap closed) {
-    SealMap sealed = sampleMarks(source, active);
-    if (active.size() < source.getMemberCount()) {
-      // Nobody is expected to follow a finished member beyond the present.
-      SealSpec seal = Objects.requireNonNull(source.getSource().seal());
-      sealed =
-          sealed.union(
-              seal.isTimed()
-                  ? seal.roundDown(SealMap.ofAllKeys(context.getLoop().getWallClockMillis()))
-                  : SealMap.FULL);
-    }
-
-    long sealedTime = sealed.getMinTime();
-    if (sealedTime > closed.getMinTime()) {
-      Optional<ProducerEntry> first =
-          active.stream().max(Comparator.comparingLong(member -> member.marks.getMinTime()));
-      return active.stream()
-          .filter(member -> member.getSealedRegion().getMinTime() < sealedTime)
-          .filter(member -> isMarkDue(member, first.orElseThrow()))
-          .toList();
-    }
-
-    SealMap unclosed = sealed.getAdvanceOver(closed);
-    return active.stream().filter(member -> !member.getSealedRegion().covers(unclosed)).toList();
-  }
-
-  /**
-   * Returns false if {@code member} seals as often as {@code first}, which is furthest ahead, and
-   * is behind only because it does so earlier in each period.
-   */
-  private boolean isMarkDue(ProducerEntry member, ProducerEntry first) {
-    if (member.lastTimeMarkNanos == ProducerEntry.NEVER) {
-      return true;
-    }
-    if (first.markPeriodNanos == ProducerEntry.NEVER) {
-      long firstTime = first.marks.getMinTime();
-      long time = member.marks.getMinTime();
-      return time == firstTime || time + STALL_TIME.toMillis() <= firstTime;
-    }
-    return context.getLoop().getMonotonicNanos() - member.lastTimeMarkNanos
-        >= first.markPeriodNanos;
-  }
-
-  private static Stall describeWait(
-      SourceProgress source, List<ProducerEntry> awaited, String reason, String action) {
+  private Stall describeWait(SourceProgress source, StallCause cause) {
+    List<ProducerEntry> awaited =
+        source.getMembers().stream().filter(member -> member.stallCause == cause).toList();
+    String reason =
+        switch (cause) {
+          case SILENT -> "are silent";
+          case BEHIND -> "have not sealed what the others have";
+          case NOT_SEALING -> "do not seal, although its events have reached later windows";
+        };
     String name = source.getSource().name();
     String names =
         awaited.stream()
@@ -246,7 +174,22 @@ public final class SourceStalls {
         name,
         "No window of source '%s' closes, because %d of its %d producers %s: %s."
             .formatted(name, awaited.size(), source.getMemberCount(), reason, names),
-        "%s, or run 'sealflow producers remove %s NAME...' for those that are gone for good."
-            .formatted(action, name));
+        describeRemedy(source, cause));
+  }
+
+  private String describeRemedy(SourceProgress source, StallCause cause) {
+    String removal = "run 'sealflow producers remove %s NAME...'".formatted(source.getSource().name());
+    if (cause == StallCause.SILENT) {
+      return "Restart them, or " + removal + " for those that are gone for good.";
+    }
+    boolean isArchiveFull =
+        source.getMembers().stream().anyMatch(member -> member.isAtUnclosedLimit)
+            && ArchivedMarkPage.getFreeBytes(context.getMetadata()) <= 0;
+    String action =
+        isArchiveFull
+            ? "The cluster is at its limit of unclosed keys. Let them seal all keys after their last event"
+            : "Let them seal, or declare their 'seal_period' if they seal rarely";
+    return "%s. To close windows without them, stop them and then %s; one that still sends joins again."
+        .formatted(action, removal);
   }
 }

@@ -108,8 +108,7 @@ public final class StepCommitter {
   }
 
   private void checkClock() {
-    if (hasUnexaminedChange
-        || progress.getSources().stream().anyMatch(SourceProgress::hasExpiredProducer)) {
+    if (hasUnexaminedChange) {
       requestStep();
     }
   }
@@ -121,7 +120,7 @@ public final class StepCommitter {
   }
 
   private void proposeStep() {
-    isDeferred = membership.isCommitting() || pendingSealCount > 0;
+    isDeferred = membership.isBlockingSteps() || pendingSealCount > 0;
     // A membership change or an operator's seal conflicts with a step, and would starve if steps
     // did not wait for it.
     if (isCommitting || isDeferred || isSlowedDown() || context.getMetadata().isSwitching()) {
@@ -154,7 +153,7 @@ public final class StepCommitter {
               getMaxShardCount(),
               commitNanos);
       hasBacklog |= !region.equals(closable);
-      hasUnexaminedChange |= hasBacklog;
+      hasUnexaminedChange |= hasBacklog || source.isLimitedByClock(wallClockMillis);
       SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
       if (advance != null) {
         advances.add(advance);

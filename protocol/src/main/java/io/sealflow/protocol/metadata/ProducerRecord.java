@@ -1,5 +1,6 @@
 package io.sealflow.protocol.metadata;
 
+import org.jspecify.annotations.Nullable;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
@@ -12,14 +13,16 @@ import io.sealflow.protocol.wire.SinceRevision;
  * @param floor a region in which the producer has written no event since it last joined. Nor has it
  *     in the closed region, which a large floor does not repeat.
  * @param endOffset the end of its log when it was last removed, or 0
- * @param hasSessionTimeout false if only an operator may remove it, because its input waits for a
- *     successor
- * @param mayBeShortSession true until a leader has heard the member for longer than its session
- *     timeout. Records before revision 3 decode to false, so that an upgrade expires no silent
- *     majority.
- * @param markPeriodMillis the approximate interval between its seals, or 0 if short or unknown
+ * @param hasSessionTimeout false if its last session has waived the source's timeout, because its
+ *     input waits for a successor
+ * @param mayBeShortSession true until the member has renewed its lease beyond one timeout. Records
+ *     before revision 3 decode to false, so that an upgrade expires no silent majority.
+ * @param unusedMarkPeriodMillis keeps the layout of revision 3, which estimated seal periods
  * @param isProxied whether a gateway holds the session, which then outlasts its client. Maintained
  *     only until the member is established.
+ * @param isDeclared whether the pipeline declared the name when a replacement last added or dropped
+ *     it; null if none has
+ * @param stallCause why a stall alarm names the member, or null if none does
  */
 public record ProducerRecord(
     int source,
@@ -31,15 +34,26 @@ public record ProducerRecord(
     boolean hasSessionTimeout,
     @SinceRevision(3) boolean mayBeShortSession,
     @SinceRevision(3) long markPeriodMillis,
-    @SinceRevision(3) boolean isProxied)
+    @SinceRevision(3) boolean isProxied,
+@SinceRevision(4) @Nullable Boolean isDeclared,
+@SinceRevision(4) @Nullable StallCause stallCause)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
     MEMBER,
-    /** Removed by its session timeout. Time closes without it, but not beyond the wall clock. */
+    /** Removed by its session timeout. The time of all keys closes only up to the wall clock. */
     EXPIRED,
-    /** Removed by an operator. */
+    /** Removed by an operator, or by a replacement that no longer declares it. */
     REMOVED
+  }
+
+  /** Why windows have waited too long for a member. */
+  public enum StallCause {
+    SILENT,
+    /** It has not sealed what another member has. */
+    BEHIND,
+    /** No member has sealed a window that the events have left. */
+    NOT_SEALING
   }
 
   public ProducerRecord(
@@ -50,36 +64,14 @@ public record ProducerRecord(
       SealMap floor,
       long endOffset,
       boolean hasSessionTimeout) {
-    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0, false);
+    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0, false, null, null);
   }
 
-  public ProducerRecord toEstablished() {
-    return new ProducerRecord(
-        source,
-        index,
-        name,
-        state,
-        floor,
-        endOffset,
-        hasSessionTimeout,
-        false,
-        markPeriodMillis,
-        isProxied);
-  }
+  public ProducerRecord toEstablished() { return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, false, 0, isProxied, isDeclared, stallCause); }
 
-  public ProducerRecord withMarkPeriodMillis(long periodMillis) {
-    return new ProducerRecord(
-        source,
-        index,
-        name,
-        state,
-        floor,
-        endOffset,
-        hasSessionTimeout,
-        mayBeShortSession,
-        periodMillis,
-        isProxied);
-  }
+  public ProducerRecord withFloor(SealMap newFloor) { return new ProducerRecord(source, index, name, state, newFloor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, stallCause); }
+
+  public ProducerRecord withStallCause(@Nullable StallCause cause) { return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, cause); }
 
   public boolean isEstablished() {
     return isMember() && !mayBeShortSession;

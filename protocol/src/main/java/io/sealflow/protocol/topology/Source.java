@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the fields that producers send; derived fields are computed in feeds
  * @param seal null if the source is never sealed
- * @param sessionTimeoutMillis {@link #NO_TIMEOUT} if producers are never removed automatically
+ * @param initialProducers the members with which the source was first deployed
+ * @param sessionTimeoutMillis of leases and of groups without their own, or {@link #NO_TIMEOUT}
  * @param timestampFormats by field name, for the fields that declare a unit or a time zone
  * @param maxSealLeadMillis how far a finite seal may be ahead of the cluster's clock; 0 selects the
  *     default
  * @param earlierInputs the definitions that replacements have changed, by input revision
  * @param hasUnrecordedInputs whether release b34eadf1, which kept no {@code earlierInputs}, has
  *     replaced the pipeline; null until {@link #resolveInputHistory} has decided it
+ * @param namedGroups empty if no version of the pipeline file has named groups
+ * @param sealPeriodMillis of leases and of groups without their own, or 0 if it is not declared
  */
 public record Source(
     String name,
@@ -33,7 +36,9 @@ public record Source(
     @SinceRevision(2) Map<String, TimestampFormat> timestampFormats,
     @SinceRevision(2) long maxSealLeadMillis,
     @SinceRevision(3) List<InputDefinition> earlierInputs,
-    @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs) {
+    @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs,
+@SinceRevision(4) List<ProducerGroup> namedGroups,
+@SinceRevision(4) long sealPeriodMillis) {
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(Schema schema, Map<String, TimestampFormat> timestampFormats) {}
 
@@ -44,6 +49,7 @@ public record Source(
     maxSealLeadMillis =
         maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
     earlierInputs = Objects.requireNonNullElse(earlierInputs, List.of());
+namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
   }
 
   public Source(
@@ -63,9 +69,10 @@ public record Source(
         timestampFormats,
         maxSealLeadMillis,
         List.of(),
-        null);
+null, List.of(), 0);
   }
 
+  public Source(String name, Schema schema, @Nullable SealSpec seal, List<String> initialProducers, long sessionTimeoutMillis, Map<String, TimestampFormat> timestampFormats, long maxSealLeadMillis, List<InputDefinition> earlierInputs, @Nullable Boolean hasUnrecordedInputs) { this(name,schema,seal,initialProducers,sessionTimeoutMillis,timestampFormats,maxSealLeadMillis,earlierInputs,hasUnrecordedInputs,List.of(),0); }
   /**
    * Sets {@link #hasUnrecordedInputs} if it is null. Every later release sets it at a replacement,
    * so any of the source's {@code replacementCount} replacements so far stems from b34eadf1.
@@ -80,7 +87,12 @@ public record Source(
         timestampFormats,
         maxSealLeadMillis,
         earlierInputs,
-        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0));
+        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0), namedGroups, sealPeriodMillis);
+  }
+
+  /** Returns the named groups or, without them, the initial producers as one group. */
+  public List<ProducerGroup> listProducerGroups() {
+    return namedGroups.isEmpty() ? List.of(ProducerGroup.createDefault(initialProducers)) : namedGroups;
   }
 
   /** Returns why {@code region} is too far ahead of {@code wallClockMillis}, or null. */

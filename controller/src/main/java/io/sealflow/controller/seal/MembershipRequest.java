@@ -1,0 +1,61 @@
+package io.sealflow.controller.seal;
+
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.ProducerRecord.State;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pending change of one name to {@code state}.
+ *
+ * @param isDeclaration whether a replacement has added the name to a group, or dropped it
+ * @param withdrawnSessionId if not null, the change lapses once another session has opened the log
+ * @param onCommitted gets null for the removal of a name that has been retired meanwhile
+ */
+record MembershipRequest(
+    State state,
+    boolean hasSessionTimeout,
+    boolean isProxied,
+    boolean isDeclaration,
+    @Nullable Long withdrawnSessionId,
+    Consumer<@Nullable ProducerRecord> onCommitted) {
+
+  static MembershipRequest createJoin(
+      boolean hasSessionTimeout, boolean isProxied, Consumer<@Nullable ProducerRecord> onCommitted) {
+    return new MembershipRequest(State.MEMBER, hasSessionTimeout, isProxied, false, null, onCommitted);
+  }
+
+  static MembershipRequest createRemoval(State state, Consumer<@Nullable ProducerRecord> onCommitted) {
+    return new MembershipRequest(state, true, false, false, null, onCommitted);
+  }
+
+  static MembershipRequest createWithdrawal(
+      State state, long sessionId, Consumer<@Nullable ProducerRecord> onCommitted) {
+    return new MembershipRequest(state, true, false, false, sessionId, onCommitted);
+  }
+
+  static MembershipRequest createDeclaration(
+      boolean isDeclared, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {
+    State state = isDeclared ? State.MEMBER : State.REMOVED;
+    return new MembershipRequest(state, hasSessionTimeout || !isDeclared, false, true, null, onCommitted);
+  }
+
+  /** Returns whether nothing is left to do for {@code record}, whose log is {@code log}. */
+  boolean isSatisfiedBy(ProducerRecord record, ProducerGroups groups, WrittenLog log) {
+    if (isDeclaration) {
+      return groups.wasDeclared(record) == (state == State.MEMBER);
+    }
+    if (withdrawnSessionId != null) {
+      return !record.isMember() || log.writerId() != withdrawnSessionId;
+    }
+    return switch (state) {
+      case MEMBER ->
+          record.isMember()
+              && record.hasSessionTimeout() == hasSessionTimeout
+              && (record.isEstablished() || record.isProxied() == isProxied);
+      case EXPIRED -> !record.isMember() || !groups.canExpire(record);
+      case REMOVED -> record.state() == State.REMOVED;
+    };
+  }
+}

@@ -1,0 +1,25 @@
+package io.sealflow.protocol.control;
+
+import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.wire.MessageCatalog;
+import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
+
+/** The calls with which a producer changes its own membership. */
+public final class MembershipRequests implements MessageCatalog {
+  /**
+   * Undoes the join of a gateway's session whose first request has saved nothing. Has no effect if
+   * the name was a member before that request, or if another session has used it since.
+   */
+  @MessageType(id = 347, senders = Principal.Role.PRODUCER)
+  public record WithdrawJoin(String source, String producer, long sessionId)
+      implements ControlRequest<Membership> {
+    @Override
+    public Class<Membership> getReplyType() {
+      return Membership.class;
+    }
+  }
+
+  /** The state of a name after a call. */
+  public record Membership(boolean isMember) {}
+}
