@@ -24,7 +24,8 @@ class ExpiredProducerTest {
   void sealOfThePresentClosesWithoutDelay(int leadMillis) {
     List<Duration> latencies = new ArrayList<>();
     for (int round = 0; round < 21; round++) {
-      cluster.simulation.runFor(Duration.ofMillis(cluster.simulation.getRandom().nextInt(100, 400)));
+      cluster.simulation.runFor(
+          Duration.ofMillis(cluster.simulation.getRandom().nextInt(100, 400)));
       long time = getWallClockMillis() + leadMillis;
       producer.seal(time);
       latencies.add(cluster.waitUntil(() -> cluster.getClosedRegion().getMinTime() >= time));
@@ -38,7 +39,9 @@ class ExpiredProducerTest {
   void sealedKeysCloseFullyAndThenNeedNoStep(boolean isFinite) {
     long time = isFinite ? getWallClockMillis() + Duration.ofDays(1).toMillis() : SealMap.CLOSED;
     List<KeyRange> keys =
-        LongStream.range(0, 200_000).mapToObj(index -> KeyRange.of(index << 45, index << 45)).toList();
+        LongStream.range(0, 200_000)
+            .mapToObj(index -> KeyRange.of(index << 45, index << 45))
+            .toList();
     for (int start = 0; start < keys.size(); start += 10_000) {
       cluster.waitFor(producer.seal(keys.subList(start, start + 10_000), time));
     }

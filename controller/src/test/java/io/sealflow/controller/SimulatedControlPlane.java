@@ -1,6 +1,5 @@
 package io.sealflow.controller;
 
-import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -28,6 +27,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
@@ -182,8 +182,17 @@ final class SimulatedControlPlane {
   void deployGroups(List<ProducerGroup> groups) {
     Topology base = createTopology(TIMED_SEAL, 0, 10_000, 1, Sink.UNTIL_CONSUMED);
     List<String> names = groups.stream().flatMap(group -> group.members().stream()).toList();
-    Source source = new Source(SOURCE, SCHEMA, TIMED_SEAL, names, 10_000, Map.of(), 0, List.of(), null, groups, 0);
-    deploy(new Topology(base.name(), List.of(source), base.stages(), base.feeds(), base.outputs(), base.sinks()));
+    Source source =
+        new Source(
+            SOURCE, SCHEMA, TIMED_SEAL, names, 10_000, Map.of(), 0, List.of(), null, groups, 0);
+    deploy(
+        new Topology(
+            base.name(),
+            List.of(source),
+            base.stages(),
+            base.feeds(),
+            base.outputs(),
+            base.sinks()));
   }
 
   void deploy(Topology topology) {

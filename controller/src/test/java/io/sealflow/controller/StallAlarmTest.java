@@ -1,17 +1,15 @@
 package io.sealflow.controller;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
-import io.sealflow.protocol.topology.ProducerGroup;
-import java.util.stream.IntStream;
 import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.control.StallRequests.Stall;
+import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -19,10 +17,12 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The alarms of windows and stages that make no progress. Workers here never apply a step. */
@@ -404,7 +404,13 @@ class StallAlarmTest {
   private void deployWithSealPeriods(int... periodSeconds) {
     cluster.deployGroups(
         IntStream.range(0, periodSeconds.length)
-            .mapToObj(index -> new ProducerGroup("group" + index, List.of("" + index), ProducerGroup.INHERITED, periodSeconds[index] * 1000L))
+            .mapToObj(
+                index ->
+                    new ProducerGroup(
+                        "group" + index,
+                        List.of("" + index),
+                        ProducerGroup.INHERITED,
+                        periodSeconds[index] * 1000L))
             .toList());
   }
 

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param sealPeriod of the same producers; null if it is not declared
  */
 public record Producers(
-    List<String> names, List<Group> groups, Duration sessionTimeout, @Nullable Duration sealPeriod) {
+    List<String> names,
+    List<Group> groups,
+    Duration sessionTimeout,
+    @Nullable Duration sealPeriod) {
   /** The value of {@code session_timeout: never}. */
   public static final Duration NEVER = Duration.ofMillis(Long.MAX_VALUE);
 

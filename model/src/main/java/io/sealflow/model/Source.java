@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  *     fields
  * @param schema the sent fields, then the derived fields
  * @param seal null if the source is never sealed
- * @param producers the names of the initial members of the producer set
- * @param sessionTimeout null for {@code never}
  * @param maxSealLead null for the default
  */
 public record Source(
@@ -33,8 +31,7 @@ public record Source(
     List<NamedExpression> derived,
     Schema schema,
     @Nullable Seal seal,
-    List<String> producers,
-    @Nullable Duration sessionTimeout,
+    Producers producers,
     @Nullable Duration maxSealLead) {
 
   /**

@@ -10,6 +10,8 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.control.SealExplanation;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -107,6 +109,57 @@ class SourceReplacementTest {
             source.replace("producers", "session_timeout: never, producers"), "events"));
 
     assertThat(waitFor(replacements.getStatus()).versions().getLast().number()).isEqualTo(2);
+  }
+
+  @Test
+  void replacedGroupStopsHoldingWindowsOpen() {
+    deployPipeline(createEvents("[old-0]"), "events");
+    Producer previous =
+        waitFor(client.openProducer(ProducerOptions.of("events", "old-0").withoutSessionTimeout()));
+    waitFor(previous.send(List.of(5L)));
+    previous.abort();
+
+    waitFor(startReplacement(createEvents("{new: {members: 2}}"), "events"));
+    waitFor(waitFor(client.openProducer(ProducerOptions.of("events", "new-0"))).seal(100));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(getMembers()).containsExactly("new-0", "new-1");
+    assertThat(explainSeal().closedBefore()).isEqualTo(SealMap.OPEN);
+
+    waitFor(waitFor(client.openProducer(ProducerOptions.of("events", "new-1"))).seal(100));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(explainSeal().closedBefore()).isEqualTo(100);
+  }
+
+  @Test
+  void replacementChangesOnlyTheNamesThatItAddsOrDrops() {
+    deployPipeline(createEvents("{web: {members: [a, b, c]}}"), "events");
+    waitFor(client.getAdminClient().removeProducer("events", "a"));
+    waitFor(
+        startReplacement(createEvents("{web: {members: [a, b]}, jobs: {members: [d]}}"), "events"));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(getMembers()).containsExactly("b", "d");
+
+    waitFor(client.openProducer(ProducerOptions.of("events", "c")));
+    waitFor(client.getAdminClient().removeProducer("events", "d"));
+    waitFor(startReplacement(createEvents("[a, d, e]"), "events"));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(getMembers()).containsExactly("c", "e");
+  }
+
+  private static String createEvents(String producers) {
+    return "events: {" + FIELDS + ", producers: " + producers + "}";
+  }
+
+  private SealExplanation explainSeal() {
+    return waitFor(client.getAdminClient().explainSeal("events", null, SealMap.CLOSED));
+  }
+
+  private List<String> getMembers() {
+    return explainSeal().producers().stream()
+        .filter(producer -> producer.state() == ProducerRecord.State.MEMBER)
+        .map(SealExplanation.ProducerStatus::name)
+        .toList();
   }
 
   private void deployPipeline(String sources, String sinks) {

@@ -1,8 +1,8 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 
@@ -25,11 +25,13 @@ public final class ReportRotation {
   public static boolean isUsed(Source source, int producerCount) {
     return producerCount >= MIN_PRODUCER_COUNT
         && allowsRotation(source.sessionTimeoutMillis())
-        && source.namedGroups().stream().allMatch(group -> allowsRotation(group.sessionTimeoutMillis()));
+        && source.namedGroups().stream()
+            .allMatch(group -> allowsRotation(group.sessionTimeoutMillis()));
   }
 
   private static boolean allowsRotation(long timeoutMillis) {
-    return timeoutMillis == Source.NO_TIMEOUT || timeoutMillis == ProducerGroup.INHERITED
+    return timeoutMillis == Source.NO_TIMEOUT
+        || timeoutMillis == ProducerGroup.INHERITED
         || timeoutMillis >= MIN_SESSION_TIMEOUT.toMillis();
   }
 

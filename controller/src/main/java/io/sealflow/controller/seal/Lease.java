@@ -28,7 +28,9 @@ final class Lease {
         : isHeldBeyond(holder, timeoutMillis);
   }
 
-  /** Returns whether a session of {@code holder} was heard {@code timeoutMillis} after the grant. */
+  /**
+   * Returns whether a session of {@code holder} was heard {@code timeoutMillis} after the grant.
+   */
   boolean isHeldBeyond(ProducerEntry holder, long timeoutMillis) {
     return holder.lastContactNanos != ProducerEntry.NEVER
         && holder.lastContactNanos - grantNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);

@@ -22,11 +22,15 @@ record MembershipRequest(
     Consumer<@Nullable ProducerRecord> onCommitted) {
 
   static MembershipRequest createJoin(
-      boolean hasSessionTimeout, boolean isProxied, Consumer<@Nullable ProducerRecord> onCommitted) {
-    return new MembershipRequest(State.MEMBER, hasSessionTimeout, isProxied, false, null, onCommitted);
+      boolean hasSessionTimeout,
+      boolean isProxied,
+      Consumer<@Nullable ProducerRecord> onCommitted) {
+    return new MembershipRequest(
+        State.MEMBER, hasSessionTimeout, isProxied, false, null, onCommitted);
   }
 
-  static MembershipRequest createRemoval(State state, Consumer<@Nullable ProducerRecord> onCommitted) {
+  static MembershipRequest createRemoval(
+      State state, Consumer<@Nullable ProducerRecord> onCommitted) {
     return new MembershipRequest(state, true, false, false, null, onCommitted);
   }
 
@@ -36,9 +40,12 @@ record MembershipRequest(
   }
 
   static MembershipRequest createDeclaration(
-      boolean isDeclared, boolean hasSessionTimeout, Consumer<@Nullable ProducerRecord> onCommitted) {
+      boolean isDeclared,
+      boolean hasSessionTimeout,
+      Consumer<@Nullable ProducerRecord> onCommitted) {
     State state = isDeclared ? State.MEMBER : State.REMOVED;
-    return new MembershipRequest(state, hasSessionTimeout || !isDeclared, false, true, null, onCommitted);
+    return new MembershipRequest(
+        state, hasSessionTimeout || !isDeclared, false, true, null, onCommitted);
   }
 
   /** Returns whether nothing is left to do for {@code record}, whose log is {@code log}. */

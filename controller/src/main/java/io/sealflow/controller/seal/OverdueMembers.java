@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the members of one sealed source that have exceeded their seal period by the stall time. */
+/**
+ * Finds the members of one sealed source that have exceeded their seal period by the stall time.
+ */
 final class OverdueMembers {
   static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(3);
 

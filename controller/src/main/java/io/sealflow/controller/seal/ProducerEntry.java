@@ -1,13 +1,13 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.metadata.ProducerRecord.State;
-import java.util.Objects;
 import io.sealflow.controller.agent.NodeMessages.LogReport;
 import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.seal.MarkPruner;
 import io.sealflow.protocol.seal.SealMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one producer. Times are monotonic nanoseconds. */

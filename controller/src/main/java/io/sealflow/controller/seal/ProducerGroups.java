@@ -38,7 +38,8 @@ final class ProducerGroups {
 
   /** Differs from {@link #isDeclared} from a replacement until the record has followed it. */
   boolean wasDeclared(ProducerRecord producer) {
-    return Objects.requireNonNullElse(producer.isDeclared(), initialNames.contains(producer.name()));
+    return Objects.requireNonNullElse(
+        producer.isDeclared(), initialNames.contains(producer.name()));
   }
 
   /** Returns the timeout of the producer's group or lease, even if its session has waived it. */

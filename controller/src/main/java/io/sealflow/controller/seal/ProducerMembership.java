@@ -1,7 +1,5 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.control.MembershipRequests.WithdrawJoin;
-import io.sealflow.protocol.control.MembershipRequests.Membership;
 import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
@@ -13,6 +11,8 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SetMembership;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.MembershipRequests.Membership;
+import io.sealflow.protocol.control.MembershipRequests.WithdrawJoin;
 import io.sealflow.protocol.control.ProducerRequests.RemoveObsoleteProducers;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogRequests.JoinSource;
@@ -102,10 +102,16 @@ public final class ProducerMembership implements ProducerAdmission {
       ProducerEntry entry = source.findProducer(producer);
       Name name = new Name(source.getIndex(), producer);
       boolean isDeclared = groups.isDeclared(producer);
-      if (entry == null || groups.wasDeclared(entry.record) != isDeclared || hasDeclarationRequest(name)) {
+      if (entry == null
+          || groups.wasDeclared(entry.record) != isDeclared
+          || hasDeclarationRequest(name)) {
         pendingDeclarationCount += isDeclared ? 1 : 0;
         addRequest(
-name, MembershipRequest.createDeclaration(isDeclared, entry == null || entry.record.hasSessionTimeout(),_ -> pendingDeclarationCount -= isDeclared ? 1 : 0));
+            name,
+            MembershipRequest.createDeclaration(
+                isDeclared,
+                entry == null || entry.record.hasSessionTimeout(),
+                _ -> pendingDeclarationCount -= isDeclared ? 1 : 0));
       }
     }
   }
@@ -121,7 +127,10 @@ name, MembershipRequest.createDeclaration(isDeclared, entry == null || entry.rec
     ProducerEntry entry = source.findProducer(join.producer());
     State previousState = entry == null ? State.REMOVED : entry.record.state();
     admitProducer(
-        join.source(), join.producer(), join.hasSessionTimeout(), join.isProxied(),
+        join.source(),
+        join.producer(),
+        join.hasSessionTimeout(),
+        join.isProxied(),
         record -> {
           ProducerEntry member = source.requireProducer(record.name());
           if (!join.isContinuation()) {
@@ -271,7 +280,11 @@ name, MembershipRequest.createDeclaration(isDeclared, entry == null || entry.rec
           request.source(),
           request.producer(),
           hasSessionTimeout,
-isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(); call.reply(new Done()); });
+          isProxied,
+          record -> {
+            source.requireProducer(record.name()).recordExplicitJoin();
+            call.reply(new Done());
+          });
       return;
     }
     addRequest(
@@ -288,10 +301,15 @@ isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(
         metadata.getWrittenLog(entry.record.getLog()).baseOffset() > entry.record.endOffset();
     Name name = new Name(source.getIndex(), request.producer());
     if (previousState == State.MEMBER || hasEarlierEntries) {
-      call.reply(new Membership(entry.record.isMember() && !isRemovalPending(entry.record.getLog())));
+      call.reply(
+          new Membership(entry.record.isMember() && !isRemovalPending(entry.record.getLog())));
       return;
     }
-    addRequest(name, MembershipRequest.createWithdrawal(previousState, request.sessionId(),
+    addRequest(
+        name,
+        MembershipRequest.createWithdrawal(
+            previousState,
+            request.sessionId(),
             record -> call.reply(new Membership(record != null && record.isMember()))));
   }
 
@@ -314,7 +332,8 @@ isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(
     for (Name name : List.copyOf(pendingNames)) {
       addRequest(
           name,
-          MembershipRequest.createRemoval(State.REMOVED,
+          MembershipRequest.createRemoval(
+              State.REMOVED,
               _ -> {
                 if (pendingNames.remove(name) && pendingNames.isEmpty()) {
                   call.reply(new Done());
@@ -379,7 +398,10 @@ isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(
   private boolean isSatisfied(MembershipRequest request, @Nullable ProducerRecord record) {
     return record == null
         ? request.state() != State.MEMBER
-        : request.isSatisfiedBy(record, progress.getSources().get(record.source()).getGroups(), metadata.getWrittenLog(record.getLog()));
+        : request.isSatisfiedBy(
+            record,
+            progress.getSources().get(record.source()).getGroups(),
+            metadata.getWrittenLog(record.getLog()));
   }
 
   private void addChanges(SourceProgress source, Transaction transaction, List<LogId> openLogs) {
@@ -444,7 +466,8 @@ isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(
     }
   }
 
-  private ProducerRecord changeState(ProducerRecord record, MembershipRequest request, SealMap floor) {
+  private ProducerRecord changeState(
+      ProducerRecord record, MembershipRequest request, SealMap floor) {
     boolean isJoin = request.state() == State.MEMBER;
     return new ProducerRecord(
         record.source(),
@@ -455,7 +478,10 @@ isProxied, record -> { source.requireProducer(record.name()).recordExplicitJoin(
         isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
         request.hasSessionTimeout(),
         !isJoin || !record.isEstablished(),
-0, request.isProxied(), request.isDeclaration() ? Boolean.valueOf(isJoin) : record.isDeclared(), isJoin ? record.stallCause() : null);
+        0,
+        request.isProxied(),
+        request.isDeclaration() ? Boolean.valueOf(isJoin) : record.isDeclared(),
+        isJoin ? record.stallCause() : null);
   }
 
   /** Returns the coordinator of written logs that this object has started. */

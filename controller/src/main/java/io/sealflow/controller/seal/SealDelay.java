@@ -44,7 +44,8 @@ final class SealDelay {
               || (newSealedTime >= targetTime && targetAgeMillis - STALL_MILLIS < periodMillis)
               || newSealedTime >= expectedTime;
       double remainingMillis = delayMillis - ((double) newSealedTime - sealedTime);
-      delayMillis = isPunctual ? -periodMillis : (long) Math.max(-periodMillis, remainingMillis);
+      delayMillis =
+          isPunctual ? -periodMillis : (long) Math.max((double) -periodMillis, remainingMillis);
       sealedTime = newSealedTime;
     }
     if (sealedTime >= targetTime) {

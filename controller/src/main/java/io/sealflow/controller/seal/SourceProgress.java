@@ -53,7 +53,7 @@ final class SourceProgress {
   /** Adopts the declaration of a new pipeline version, which has the same seal fields. */
   void setSource(Source declared) {
     source = declared;
-groups = new ProducerGroups(declared);
+    groups = new ProducerGroups(declared);
   }
 
   Source getSource() {
@@ -123,7 +123,9 @@ groups = new ProducerGroups(declared);
 
   /** Returns whether more becomes closable when only the wall clock advances. */
   boolean isLimitedByClock(long wallClockMillis) {
-    return expiredCount > 0 && memberCount > 0 && memberMarks.getIntersection().getMinTime() > wallClockMillis;
+    return expiredCount > 0
+        && memberCount > 0
+        && memberMarks.getIntersection().getMinTime() > wallClockMillis;
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */

@@ -1,15 +1,15 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
-import io.sealflow.protocol.metadata.MembershipChange;
-import io.sealflow.protocol.metadata.ClusterMetadata;
 import static io.sealflow.protocol.control.StallRequests.STALL_TIME;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.control.StallRequests.Stall;
 import io.sealflow.protocol.metadata.ArchivedMarkPage;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ProducerRecord.StallCause;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
@@ -80,13 +80,17 @@ public final class SourceStalls {
         .computeIfAbsent(
             source.getIndex(), _ -> new OverdueMembers(source, context.getMetadata(), nowNanos))
         .updateCauses(
-            active, findMaxAwaitedTime(source, active), nowNanos, context.getLoop().getWallClockMillis());
+            active,
+            findMaxAwaitedTime(source, active),
+            nowNanos,
+            context.getLoop().getWallClockMillis());
   }
 
   private boolean hasOpenWindows(SourceProgress source) {
     return source.getSource().seal() != null
         && context.getMetadata().isActiveSource(source.getIndex())
-        && context.getMetadata().getClosure(source.getIndex()).region().getMinTime() != SealMap.CLOSED;
+        && context.getMetadata().getClosure(source.getIndex()).region().getMinTime()
+            != SealMap.CLOSED;
   }
 
   /** Names the members with the first cause that any member has. */
@@ -105,13 +109,16 @@ public final class SourceStalls {
     ClusterMetadata metadata = context.getMetadata();
     long version = metadata.getProducerSet(source.getIndex()).membershipVersion();
     MembershipChange lastRemoval =
-        metadata.getRecord(MembershipChange.getKey(source.getIndex(), version), MembershipChange.class);
+        metadata.getRecord(
+            MembershipChange.getKey(source.getIndex(), version), MembershipChange.class);
     SourceClosure closure = metadata.getClosure(source.getIndex());
     boolean hasLaterEntries =
         source.getProducers().stream()
-            .anyMatch(producer -> producer.committedOffset > closure.getOffset(producer.record.index()));
+            .anyMatch(
+                producer -> producer.committedOffset > closure.getOffset(producer.record.index()));
     if (lastRemoval == null
-        || context.getLoop().getWallClockMillis() - lastRemoval.wallClockMillis() < STALL_TIME.toMillis()
+        || context.getLoop().getWallClockMillis() - lastRemoval.wallClockMillis()
+            < STALL_TIME.toMillis()
         || !(hasLaterEntries || hasUnreleasedEvents(source, closure.region()))) {
       return Optional.empty();
     }
@@ -178,7 +185,8 @@ public final class SourceStalls {
   }
 
   private String describeRemedy(SourceProgress source, StallCause cause) {
-    String removal = "run 'sealflow producers remove %s NAME...'".formatted(source.getSource().name());
+    String removal =
+        "run 'sealflow producers remove %s NAME...'".formatted(source.getSource().name());
     if (cause == StallCause.SILENT) {
       return "Restart them, or " + removal + " for those that are gone for good.";
     }

@@ -8,18 +8,21 @@ import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.text.InputSchema;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one entry of {@code sources}. */
 final class SourceReader {
   private static final List<String> KEYS =
-      List.of("fields", "derived", "seal", "producers", "session_timeout", "max_seal_lead");
-  private static final Duration DEFAULT_SESSION_TIMEOUT = Duration.ofSeconds(10);
+      List.of(
+          "fields",
+          "derived",
+          "seal",
+          "producers",
+          "session_timeout",
+          "seal_period",
+          "max_seal_lead");
 
   private final ValueReader values;
   private final ErrorCollector errors;
@@ -60,6 +63,7 @@ final class SourceReader {
         schema = values.createSchema(fields, entry.key().position());
       }
     }
+    Source.Seal seal = readSeal(schema, derived);
     return new Source(
         name.text(),
         name.position(),
@@ -67,9 +71,8 @@ final class SourceReader {
         input.timestampFormats(),
         List.copyOf(derived),
         schema,
-        readSeal(schema, derived),
-        errors.getOrDefault(this::readProducers, List.of()),
-        readSessionTimeout(),
+        seal,
+        new ProducersReader(errors, seal != null && seal.time() == null).readProducers(section),
         readMaxSealLead());
   }
 
@@ -107,36 +110,6 @@ final class SourceReader {
       }
     }
     return new Source.Seal(List.copyOf(keyFields), time);
-  }
-
-  private List<String> readProducers() {
-    Node node = section.find("producers");
-    if (!(node instanceof Node.Sequence list)) {
-      int count = node == null ? 1 : (int) node.asInteger("producers", 0, Limits.MAX_PRODUCERS);
-      return IntStream.range(0, count).mapToObj(Integer::toString).toList();
-    }
-    Set<String> names = new LinkedHashSet<>();
-    for (Node item : list.items()) {
-      String producer = item.asScalar("producers").text();
-      if (!names.add(producer)) {
-        errors.add(
-            ErrorCode.DUPLICATE_NAME,
-            item.position(),
-            "'producers' lists '" + producer + "' twice; remove one");
-      }
-    }
-    return List.copyOf(names);
-  }
-
-  private @Nullable Duration readSessionTimeout() {
-    Node node = section.find("session_timeout");
-    if (node == null) {
-      return DEFAULT_SESSION_TIMEOUT;
-    }
-    if (node instanceof Node.Scalar scalar && scalar.text().equals("never")) {
-      return null;
-    }
-    return errors.tryGet(() -> ValueReader.readDuration(node, "session_timeout"));
   }
 
   private @Nullable Duration readMaxSealLead() {

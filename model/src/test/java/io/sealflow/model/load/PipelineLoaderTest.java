@@ -13,6 +13,7 @@ import io.sealflow.model.Diagnostic;
 import io.sealflow.model.LookupTable;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.Producers;
 import io.sealflow.model.Sink;
 import io.sealflow.model.Source;
 import io.sealflow.protocol.batch.Batch;
@@ -99,8 +100,8 @@ class PipelineLoaderTest {
             new Source.Seal(
                 List.of("card"),
                 new Source.SealTime("day", "time", TimeMapping.IDENTITY.appendWindow(86_400_000))));
-    assertThat(source.producers()).containsExactly("east", "west");
-    assertThat(source.sessionTimeout()).isNull();
+    assertThat(source.producers().names()).containsExactly("east", "west");
+    assertThat(source.producers().sessionTimeout()).isEqualTo(Producers.NEVER);
     assertThat(pipeline.sinks()).containsExactly(new Sink("events", Duration.ofHours(2)));
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Pipeline;
+import io.sealflow.model.Producers;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -22,11 +23,13 @@ import io.sealflow.plan.WindowStart;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the stages, feeds, outputs and sinks of an analyzed pipeline. */
 public final class Planner {
@@ -127,16 +131,35 @@ public final class Planner {
   private Source createSource(io.sealflow.model.Source source) {
     Schema schema = source.getIngestSchema();
     SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal());
-    long timeout =
-        source.sessionTimeout() == null ? Source.NO_TIMEOUT : source.sessionTimeout().toMillis();
+    Producers producers = source.producers();
     return new Source(
         source.name(),
         schema,
         seal,
-        source.producers(),
-        timeout,
+        producers.names(),
+        toMillis(producers.sessionTimeout()),
         source.timestampFormats(),
-        source.maxSealLead() == null ? 0 : source.maxSealLead().toMillis());
+        source.maxSealLead() == null ? 0 : source.maxSealLead().toMillis(),
+        List.of(),
+        null,
+        producers.groups().stream().map(Planner::createGroup).toList(),
+        toMillis(producers.sealPeriod()));
+  }
+
+  private static ProducerGroup createGroup(Producers.Group group) {
+    return new ProducerGroup(
+        group.name(),
+        group.members(),
+        toMillis(group.sessionTimeout()),
+        toMillis(group.sealPeriod()));
+  }
+
+  /** Converts a timeout or period of producers; 0 stands for one that is not declared. */
+  private static long toMillis(@Nullable Duration duration) {
+    if (duration == null) {
+      return 0;
+    }
+    return duration.equals(Producers.NEVER) ? Source.NO_TIMEOUT : duration.toMillis();
   }
 
   /** Producers and ingest nodes evaluate no expression, so a mark refers only to sent fields. */

@@ -27,9 +27,9 @@ final class RateEstimate {
   RateEstimate(Analysis analysis) {
     List<Source> sources = analysis.pipeline().sources();
     int maxProducerCount =
-        sources.stream().mapToInt(source -> source.producers().size()).max().orElse(0);
+        sources.stream().mapToInt(source -> source.producers().names().size()).max().orElse(0);
     for (Source source : sources) {
-      int producerCount = source.producers().size();
+      int producerCount = source.producers().names().size();
       boolean isMinor = producerCount > 0 && producerCount <= LOW_FRACTION * maxProducerCount;
       fractions.put(source.name(), isMinor ? LOW_FRACTION : 1);
     }

@@ -1,10 +1,10 @@
 package io.sealflow.protocol.metadata;
 
-import org.jspecify.annotations.Nullable;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.SinceRevision;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A present or former member of a source's producer set.
@@ -33,10 +33,10 @@ public record ProducerRecord(
     long endOffset,
     boolean hasSessionTimeout,
     @SinceRevision(3) boolean mayBeShortSession,
-    @SinceRevision(3) long markPeriodMillis,
+    @SinceRevision(3) long unusedMarkPeriodMillis,
     @SinceRevision(3) boolean isProxied,
-@SinceRevision(4) @Nullable Boolean isDeclared,
-@SinceRevision(4) @Nullable StallCause stallCause)
+    @SinceRevision(4) @Nullable Boolean isDeclared,
+    @SinceRevision(4) @Nullable StallCause stallCause)
     implements MetadataRecord {
   /** The membership of a producer. */
   public enum State {
@@ -64,14 +64,68 @@ public record ProducerRecord(
       SealMap floor,
       long endOffset,
       boolean hasSessionTimeout) {
-    this(source, index, name, state, floor, endOffset, hasSessionTimeout, true, 0, false, null, null);
+    this(
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        true,
+        0,
+        false,
+        null,
+        null);
   }
 
-  public ProducerRecord toEstablished() { return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, false, 0, isProxied, isDeclared, stallCause); }
+  public ProducerRecord toEstablished() {
+    return new ProducerRecord(
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        false,
+        0,
+        isProxied,
+        isDeclared,
+        stallCause);
+  }
 
-  public ProducerRecord withFloor(SealMap newFloor) { return new ProducerRecord(source, index, name, state, newFloor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, stallCause); }
+  public ProducerRecord withFloor(SealMap newFloor) {
+    return new ProducerRecord(
+        source,
+        index,
+        name,
+        state,
+        newFloor,
+        endOffset,
+        hasSessionTimeout,
+        mayBeShortSession,
+        0,
+        isProxied,
+        isDeclared,
+        stallCause);
+  }
 
-  public ProducerRecord withStallCause(@Nullable StallCause cause) { return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, cause); }
+  public ProducerRecord withStallCause(@Nullable StallCause cause) {
+    return new ProducerRecord(
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        mayBeShortSession,
+        0,
+        isProxied,
+        isDeclared,
+        cause);
+  }
 
   public boolean isEstablished() {
     return isMember() && !mayBeShortSession;

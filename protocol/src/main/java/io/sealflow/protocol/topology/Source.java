@@ -37,8 +37,8 @@ public record Source(
     @SinceRevision(2) long maxSealLeadMillis,
     @SinceRevision(3) List<InputDefinition> earlierInputs,
     @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs,
-@SinceRevision(4) List<ProducerGroup> namedGroups,
-@SinceRevision(4) long sealPeriodMillis) {
+    @SinceRevision(4) List<ProducerGroup> namedGroups,
+    @SinceRevision(4) long sealPeriodMillis) {
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(Schema schema, Map<String, TimestampFormat> timestampFormats) {}
 
@@ -49,7 +49,7 @@ public record Source(
     maxSealLeadMillis =
         maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
     earlierInputs = Objects.requireNonNullElse(earlierInputs, List.of());
-namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
+    namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
   }
 
   public Source(
@@ -69,10 +69,11 @@ namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
         timestampFormats,
         maxSealLeadMillis,
         List.of(),
-null, List.of(), 0);
+        null,
+        List.of(),
+        0);
   }
 
-  public Source(String name, Schema schema, @Nullable SealSpec seal, List<String> initialProducers, long sessionTimeoutMillis, Map<String, TimestampFormat> timestampFormats, long maxSealLeadMillis, List<InputDefinition> earlierInputs, @Nullable Boolean hasUnrecordedInputs) { this(name,schema,seal,initialProducers,sessionTimeoutMillis,timestampFormats,maxSealLeadMillis,earlierInputs,hasUnrecordedInputs,List.of(),0); }
   /**
    * Sets {@link #hasUnrecordedInputs} if it is null. Every later release sets it at a replacement,
    * so any of the source's {@code replacementCount} replacements so far stems from b34eadf1.
@@ -87,12 +88,16 @@ null, List.of(), 0);
         timestampFormats,
         maxSealLeadMillis,
         earlierInputs,
-        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0), namedGroups, sealPeriodMillis);
+        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0),
+        namedGroups,
+        sealPeriodMillis);
   }
 
   /** Returns the named groups or, without them, the initial producers as one group. */
   public List<ProducerGroup> listProducerGroups() {
-    return namedGroups.isEmpty() ? List.of(ProducerGroup.createDefault(initialProducers)) : namedGroups;
+    return namedGroups.isEmpty()
+        ? List.of(ProducerGroup.createDefault(initialProducers))
+        : namedGroups;
   }
 
   /** Returns why {@code region} is too far ahead of {@code wallClockMillis}, or null. */

@@ -52,7 +52,9 @@ public final class SourceEvolution {
         declared.timestampFormats(),
         declared.maxSealLeadMillis(),
         earlierInputs,
-        stored.hasUnrecordedInputs());
+        stored.hasUnrecordedInputs(),
+        stored.namedGroups().isEmpty() ? declared.namedGroups() : declared.listProducerGroups(),
+        declared.sealPeriodMillis());
   }
 
   /**

@@ -76,7 +76,7 @@ final class PivaraSources {
           }
           return new Events(sequences.build().toArray(), builder.build());
         };
-    return new SourceLoad(name, source.producers().size(), schedule, marks, generator);
+    return new SourceLoad(name, source.producers().names().size(), schedule, marks, generator);
   }
 
   private Tuple generateChargeback(long slot, long eventMillis) {
