@@ -8,6 +8,20 @@ import java.nio.charset.StandardCharsets;
 
 /** Serializes object state for checkpoints. A decoded value must behave like the original. */
 public interface Codec<T> {
+  /** The keys of a map slot with this codec are in ascending order. */
+  Codec<Long> LONG =
+      new Codec<>() {
+        @Override
+        public void write(Long value, DataOutput output) throws IOException {
+          output.writeLong(value ^ Long.MIN_VALUE);
+        }
+
+        @Override
+        public Long read(DataInput input) throws IOException {
+          return input.readLong() ^ Long.MIN_VALUE;
+        }
+      };
+
   /** Keeps every string, also one that was cut within a surrogate pair. */
   Codec<String> STRING =
       new Codec<>() {

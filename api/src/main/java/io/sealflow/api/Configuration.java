@@ -64,6 +64,15 @@ public interface Configuration {
   }
 
   /**
+   * Declares one map per partition, initially empty, which may be larger than the memory. Two keys
+   * are equal if {@code keyCodec} writes the same bytes for them.
+   */
+  <K, V> MapSlot<K, V> declareMap(String name, Codec<K> keyCodec, Codec<V> valueCodec);
+
+  /** Declares one list per partition, initially empty, which may be larger than the memory. */
+  <T> ListSlot<T> declareList(String name, Codec<T> codec);
+
+  /**
    * Discards the state of a partition when {@code timeToLive} of event time has passed since its
    * last record. Requires {@code release: prefix}.
    */

@@ -1,5 +1,7 @@
 package io.sealflow.api;
 
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one partition: one value of the effective gate. The runtime reuses the object. */
@@ -29,6 +31,19 @@ public interface State {
    * the object is decoded again, and earlier callbacks may be repeated with their output discarded.
    */
   <T> void setObject(ObjectSlot<T> slot, @Nullable T value);
+
+  /**
+   * Returns a view of the partition's map, which is valid during this callback. It holds no null,
+   * and iterates in the unsigned byte order of the encoded keys. Reads return copies, so a changed
+   * value must be put again.
+   */
+  <K, V> Map<K, V> getMap(MapSlot<K, V> slot);
+
+  /**
+   * Returns a view of the partition's list, like {@link #getMap}. Adding or removing an element
+   * takes time in proportion to its distance from the nearer end.
+   */
+  <T> List<T> getList(ListSlot<T> slot);
 
   /**
    * Schedules {@link Component#onTimer} after all records up to event time {@code timeMillis},

@@ -7,8 +7,10 @@ import io.sealflow.api.DoubleSlot;
 import io.sealflow.api.Field;
 import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
+import io.sealflow.api.ListSlot;
 import io.sealflow.api.LongArraySlot;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.MapSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Schema;
@@ -19,6 +21,8 @@ import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
+import io.sealflow.operators.collection.PageTable;
+import io.sealflow.operators.collection.TreeStorage;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
@@ -60,6 +64,9 @@ final class ComponentBinding implements Configuration {
 
   /** The indexes of the component's other objects. */
   final List<Integer> declaredObjects = new ArrayList<>();
+
+  /** The map and list slots, by the indexes of their handles. */
+  final List<CollectionBuffer.Declaration> collections = new ArrayList<>();
 
   final Invocation invocation;
 
@@ -240,6 +247,35 @@ final class ComponentBinding implements Configuration {
     int index = addPlainObject(field, codec);
     mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
     return index;
+  }
+
+  @Override
+  public <K, V> MapSlot<K, V> declareMap(String name, Codec<K> keyCodec, Codec<V> valueCodec) {
+    String type = "map<" + getTypeName(keyCodec) + ", " + getTypeName(valueCodec) + ">";
+    return new MapSlot<>(
+        declareSlot("declareMap", name, type, this::addCollection), keyCodec, valueCodec);
+  }
+
+  @Override
+  public <T> ListSlot<T> declareList(String name, Codec<T> codec) {
+    String type = "list<" + getTypeName(codec) + ">";
+    return new ListSlot<>(declareSlot("declareList", name, type, this::addCollection), codec);
+  }
+
+  private static String getTypeName(Codec<?> codec) {
+    if (codec.equals(Codec.LONG)) {
+      return "long";
+    }
+    return codec.equals(Codec.STRING) ? "string" : "object";
+  }
+
+  private int addCollection(String field) {
+    collections.add(
+        new CollectionBuffer.Declaration(
+            field,
+            addPlainObject(field, PageTable.PAGE_CODEC),
+            layout.addWords("counters of " + field, TreeStorage.Counter.values().length)));
+    return collections.size() - 1;
   }
 
   private int addString(String field) {

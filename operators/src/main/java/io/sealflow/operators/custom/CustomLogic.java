@@ -6,6 +6,7 @@ import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Versioned;
+import io.sealflow.operators.collection.PageTable;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
@@ -53,6 +54,7 @@ final class CustomLogic implements OperatorLogic {
   private final TimeState time;
   private final @Nullable ObjectBackup objectBackup;
   private final @Nullable StateDigest digest;
+  private final List<PageTable> pageTables;
   private final StateView state;
   private final PartitionTable table;
   private final boolean isBorrower;
@@ -94,7 +96,7 @@ final class CustomLogic implements OperatorLogic {
                 signature, binding.getRules(), context.getOptions().isWriteOrderFixed())
             ? new StateDigest(binding, hasState)
             : null;
-    state = new StateView(binding, hasState, time);
+
     guard =
         new CallbackGuard(
             policy,
@@ -113,7 +115,10 @@ final class CustomLogic implements OperatorLogic {
             : sharedTable.getTable();
     isBorrower = sharedTable != null && sharedTable.hasTable();
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
-    sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0);
+    pageTables =
+        binding.collections.stream().map(each -> new PageTable(context, each.name())).toList();
+    state = new StateView(binding, hasState, time, pageTables);
+    sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0 && pageTables.isEmpty());
     sweep = new TableSweep(table);
     enableKeyMerge(policy);
   }
@@ -134,7 +139,7 @@ final class CustomLogic implements OperatorLogic {
   }
 
   private void mergePartition(Slots target, Slots source, Batch key) {
-    StateView sourceState = new StateView(binding, hasState, time);
+    StateView sourceState = new StateView(binding, hasState, time, pageTables);
     state.bindSlots(target);
     sourceState.bindSlots(source);
     invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(key));
@@ -233,7 +238,7 @@ final class CustomLogic implements OperatorLogic {
       return () -> true;
     }
     if (timeMillis < Long.MAX_VALUE || !sharing.isAllStateExpiring()) {
-      return sweep.advance(share, slots -> removeExpiredPartitions(slots, timeMillis));
+      return sweepPartitions(share, timeMillis);
     }
     // Freeing the whole table costs nothing for each key.
     return sharing.recordEndOfStream()
@@ -243,9 +248,7 @@ final class CustomLogic implements OperatorLogic {
 
   @Override
   public BooleanSupplier settleState(long timeMillis) {
-    return binding.getTimeToLiveMillis() > 0
-        ? sweep.advance(1, slots -> removeExpiredPartitions(slots, timeMillis))
-        : () -> true;
+    return binding.getTimeToLiveMillis() > 0 ? sweepPartitions(1, timeMillis) : () -> true;
   }
 
   @Override
@@ -423,6 +426,10 @@ final class CustomLogic implements OperatorLogic {
           : ErrorCode.COMPONENT_EXCEPTION;
     }
     guard.endCallback(null);
+    if (backup != null && state.hasPageChanges()) {
+      // A replay would read later pages than its callbacks did.
+      backup.discardSnapshot(state);
+    }
     state.commitChanges();
     if (digest != null) {
       digest.recordCallback(state);
@@ -506,10 +513,19 @@ final class CustomLogic implements OperatorLogic {
         : List.of();
   }
 
-  private void removeExpiredPartitions(Slots slots, long timeMillis) {
+  private BooleanSupplier sweepPartitions(double share, long timeMillis) {
+    return sweep.advance(
+        share, _ -> true, (slots, keys) -> removeExpiredPartitions(slots, keys, timeMillis));
+  }
+
+  private void removeExpiredPartitions(Slots slots, Supplier<Batch> keys, long timeMillis) {
+    if (!pageTables.isEmpty()) {
+      invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(keys.get()));
+    }
     state.bindSlots(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       state.bindRow(row, true);
+      invocation.row = row;
       if (clearIfExpired(timeMillis) && !sharing.isSlotUsed(slots, row)) {
         slots.removePartition(row);
       }

@@ -2,11 +2,16 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.DoubleSlot;
+import io.sealflow.api.ListSlot;
 import io.sealflow.api.LongArraySlot;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.MapSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.State;
 import io.sealflow.api.Values;
+import io.sealflow.operators.collection.PageTable;
+import io.sealflow.operators.collection.StoredList;
+import io.sealflow.operators.collection.StoredMap;
 import io.sealflow.operators.guard.MutationTracker;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
@@ -18,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +51,7 @@ final class StateView implements State {
 
   private final BitSet mutableObjects;
   private final boolean isMutationTracked;
+  private final CollectionBuffer[] collections;
   private boolean hasExposedObject;
   private Slots slots;
   private int row;
@@ -65,8 +72,18 @@ final class StateView implements State {
   private final List<@Nullable Object> previousObjects = new ArrayList<>();
 
   @SuppressWarnings("NullAway.Init") // bindSlots precedes every callback.
-  StateView(ComponentBinding binding, StateLayout.Flag hasState, TimeState time) {
+  StateView(
+      ComponentBinding binding,
+      StateLayout.Flag hasState,
+      TimeState time,
+      List<PageTable> pageTables) {
     invocation = binding.invocation;
+    collections = new CollectionBuffer[pageTables.size()];
+    Arrays.setAll(
+        collections,
+        index ->
+            new CollectionBuffer(
+                binding.collections.get(index), pageTables.get(index), this, invocation));
     strings = binding.layout.getStringPool();
     this.time = time;
     this.hasState = hasState;
@@ -123,6 +140,7 @@ final class StateView implements State {
 
   /** Keeps the changes of a callback. The partition then has state unless it was cleared last. */
   void commitChanges() {
+    endCollectionChanges(true);
     if (isWritable && !isCleared) {
       hasState.setIfClear(words, offset);
     }
@@ -130,6 +148,7 @@ final class StateView implements State {
   }
 
   void rollBackChanges() {
+    endCollectionChanges(false);
     for (int entry = undoLogSize - UNDO_ENTRY_SIZE; entry >= 0; entry -= UNDO_ENTRY_SIZE) {
       int kind = (int) undoLog[entry];
       int index = (int) undoLog[entry + 1];
@@ -143,6 +162,27 @@ final class StateView implements State {
     }
     resetUndoLog();
     mayHaveEmptyPartitions = true;
+  }
+
+  private void endCollectionChanges(boolean isCommitted) {
+    for (CollectionBuffer collection : collections) {
+      collection.endCallback(isCommitted);
+    }
+  }
+
+  /** Returns whether the running callback has changed state outside the partition's slot. */
+  boolean hasPageChanges() {
+    for (CollectionBuffer collection : collections) {
+      if (collection.hasPageChanges()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Records a write of a field whose previous value is in the undo log already. */
+  void recordWrite() {
+    isCleared = false;
   }
 
   /** Returns false if no state has been cleared or rolled back since {@link #bindSlots}. */
@@ -203,12 +243,12 @@ final class StateView implements State {
     return words[offset + word];
   }
 
-  /** Sets a word of the runtime's own, outside any callback. */
+  /** Sets a word without an entry in the undo log. */
   void putWord(int word, long value) {
     words[offset + word] = value;
   }
 
-  /** Sets an object of the runtime's own, outside any callback. */
+  /** Sets an object without an entry in the undo log. */
   void putObject(int index, @Nullable Object value) {
     slots.setObject(row, index, value);
   }
@@ -317,6 +357,16 @@ final class StateView implements State {
   }
 
   @Override
+  public <K, V> Map<K, V> getMap(MapSlot<K, V> slot) {
+    return new StoredMap<>(collections[slot.index()], slot.keyCodec(), slot.valueCodec());
+  }
+
+  @Override
+  public <T> List<T> getList(ListSlot<T> slot) {
+    return new StoredList<>(collections[slot.index()], slot.codec());
+  }
+
+  @Override
   public void setTimer(long timeMillis) {
     boolean isInTimer = invocation.callback == Invocation.Callback.TIMER;
     if (timeMillis < invocation.timeMillis || (isInTimer && timeMillis == invocation.timeMillis)) {
@@ -334,6 +384,9 @@ final class StateView implements State {
 
   @Override
   public void clear() {
+    for (CollectionBuffer collection : collections) {
+      collection.clear();
+    }
     for (StateField field : clearedFields) {
       switch (field.kind()) {
         case WORDS -> {
@@ -350,12 +403,12 @@ final class StateView implements State {
     mayHaveEmptyPartitions = true;
   }
 
-  private void setWord(int word, long value) {
+  void setWord(int word, long value) {
     logChange(WORD_CHANGE, word, words[offset + word]);
     words[offset + word] = value;
   }
 
-  private void replaceObject(int index, @Nullable Object value) {
+  void replaceObject(int index, @Nullable Object value) {
     logChange(OBJECT_CHANGE, index, previousObjects.size());
     hasPreviousObjects = true;
     previousObjects.add(getStoredObject(index));

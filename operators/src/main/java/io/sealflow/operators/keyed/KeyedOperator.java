@@ -116,9 +116,15 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public long getPartitionCount() {
-    // Auxiliary tables are created first. An operator that shares a table has none.
-    return context.getTables().isEmpty()
-        ? 0
-        : context.getTables().getLast().named().table().getPartitionCount();
+    long totalCount = 0;
+    for (OperatorContext.RegisteredTable each : context.getTables()) {
+      long count = each.named().table().getPartitionCount();
+      if (each.named().name().equals(OperatorContext.MAIN_TABLE)) {
+        return count;
+      }
+      totalCount += count;
+    }
+    // An interval join has a table for each side, and a sliding aggregate one of panes or windows.
+    return totalCount;
   }
 }
