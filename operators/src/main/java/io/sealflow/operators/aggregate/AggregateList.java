@@ -96,7 +96,11 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
     return accumulated.stream().allMatch(AggregateList::isMergeable);
   }
 
-  static boolean isMergeable(Aggregate aggregate) {
+  List<Aggregate> getDistinctCounts() {
+  return accumulated.stream().filter(each -> each.function() == AggregateFunction.COUNT_DISTINCT).toList();
+}
+
+static boolean isMergeable(Aggregate aggregate) {
     return aggregate.function() != AggregateFunction.COUNT_DISTINCT
         && (aggregate.function() != AggregateFunction.SUM || aggregate.type() != FieldType.FLOAT64);
   }

@@ -88,16 +88,15 @@ final class AggregateState {
       @Nullable OperatorContext context) {
     this(
         aggregate ->
-            DistinctFilter.createFilters(Objects.requireNonNull(context), aggregate, List.of(""))
-                .getFirst(),
+            DistinctFilter.createFilter(Objects.requireNonNull(context), aggregate, ""),
         list,
         layout,
         namePrefix,
         context == null ? RuleVersion.CURRENT : context.getOptions().rules());
   }
 
-  private AggregateState(
-      Function<Aggregate, DistinctFilter> getDistinctFilter,
+  AggregateState(
+      @Nullable Function<Aggregate, DistinctFilter> getDistinctFilter,
       AggregateList list,
       StateLayout layout,
       String namePrefix,
@@ -109,7 +108,7 @@ final class AggregateState {
     filters = Operands.compile(aggregates, Aggregate::filter, compiler::compileCondition);
     for (Aggregate aggregate : aggregates) {
       String text = ExpressionText.format(aggregate);
-      if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
+      if (getDistinctFilter != null && aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
         distinctFilters.put(accumulators.size(), getDistinctFilter.apply(aggregate));
       }
       accumulators.add(
@@ -122,7 +121,12 @@ final class AggregateState {
     loops = new AccumulatorLoops(accumulators, layout.getPresenceFlag());
   }
 
-  /** Allocates the accumulators once for each of {@code namePrefixes}. */
+  /** Allocates accumulators that get only partial states, and therefore store no distinct values. */
+static AggregateState createMergeTarget(AggregateList list, StateLayout layout) {
+  return new AggregateState(null, list, layout, "", RuleVersion.CURRENT);
+}
+
+/** Allocates the accumulators once for each of {@code namePrefixes}. */
   static List<AggregateState> createCopies(
       AggregateList list, StateLayout layout, List<String> namePrefixes, OperatorContext context) {
     Map<Aggregate, Iterator<DistinctFilter>> filters = new HashMap<>();
@@ -131,7 +135,7 @@ final class AggregateState {
             filters
                 .computeIfAbsent(
                     aggregate,
-                    _ -> DistinctFilter.createFilters(context, aggregate, namePrefixes).iterator())
+                    _ -> DistinctFilter.createFilters(context, aggregate, "", namePrefixes).iterator())
                 .next();
     return namePrefixes.stream()
         .map(
@@ -255,7 +259,12 @@ final class AggregateState {
     }
   }
 
-  /**
+  /** Counts one new value of the distinct count {@code aggregate} in each of {@code slots}. */
+void countNewValues(Aggregate aggregate, Slots slots) {
+  accumulators.get(aggregates.indexOf(aggregate)).addRows(slots, Column.of(FieldType.INT64, new long[slots.getCount()]), Bitmaps.createFull(slots.getCount()), null);
+}
+
+/**
    * Returns the merger of all aggregates, which are in {@code table}. It must be merged before the
    * tables of distinct values.
    */
@@ -282,9 +291,15 @@ final class AggregateState {
 
   /** Returns the values of the declared aggregates. */
   List<ValueVector> readValues(Slots slots) {
+  return readValues(slots, Map.of());
+}
+
+/** As {@link #readValues(Slots)}, with {@code replacements} for some accumulated aggregates. */
+List<ValueVector> readValues(Slots slots, Map<Aggregate, ValueVector> replacements) {
     List<ValueVector> values = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
-      values.add(accumulators.get(index).readValues(slots, aggregates.get(index).type()));
+      ValueVector replacement = replacements.isEmpty() ? null : replacements.get(aggregates.get(index));
+values.add(replacement != null ? replacement : accumulators.get(index).readValues(slots, aggregates.get(index).type()));
     }
     return computeDeclared(values, Rows.of(Batch.of(slots.getCount())));
   }

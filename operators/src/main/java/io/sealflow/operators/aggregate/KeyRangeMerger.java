@@ -44,11 +44,11 @@ final class KeyRangeMerger {
     inheritedWindows = merger.getInheritedWindows();
     paneAggregates = merger.getPaneAggregates();
     StateLayout layout = new StateLayout();
-    copiedAggregates = new AggregateState(list, layout, "", null);
+    copiedAggregates = AggregateState.createMergeTarget(list, layout);
     copiedPanes = new PartitionTable(paneTable.getFields(), paneTable.getWindowColumns(), layout);
     copyMerger =
         new PaneMerger(
-            component, list, panes, copiedPanes, inheritedWindows, copiedAggregates, results);
+            component, list, panes, copiedPanes, inheritedWindows, copiedAggregates, merger.getDistinctCounts(), results);
   }
 
   /**

@@ -1,5 +1,9 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.expression.ValueVector;
+import java.util.HashMap;
+import java.util.Map;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.operators.expression.CanonicalOrder;
@@ -27,7 +31,8 @@ final class PaneMerger {
   private final PartitionTable paneTable;
   private final PartitionTable inheritedWindows;
   private final AggregateState paneAggregates;
-  private final SlidingResults results;
+  private final Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts;
+private final SlidingResults results;
   private final Schema keySchema;
   private final AggregateState aggregates;
 
@@ -49,7 +54,7 @@ final class PaneMerger {
       PartitionTable paneTable,
       PartitionTable inheritedWindows,
       AggregateState paneAggregates,
-      SlidingResults results) {
+      Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts, SlidingResults results) { this.distinctCounts = distinctCounts;
     this.panes = panes;
     this.paneTable = paneTable;
     this.inheritedWindows = inheritedWindows;
@@ -57,7 +62,7 @@ final class PaneMerger {
     this.results = results;
     keySchema = Gate.of(component.signature()).getSchema();
     StateLayout layout = new StateLayout();
-    aggregates = new AggregateState(list, layout, "", null);
+    aggregates = AggregateState.createMergeTarget(list, layout);
     paneCountWord = layout.addWord("pane count");
     totals = new PartitionTable(keySchema.fields(), new int[0], layout);
   }
@@ -74,8 +79,12 @@ final class PaneMerger {
     return paneAggregates;
   }
 
-  /** Must be called if merged panes change, or the next window does not follow the last. */
-  void clearTotals() {
+  Map<Expression.Aggregate, SlidingDistinctCount> getDistinctCounts() {
+return distinctCounts;
+}
+
+/** Must be called if merged panes change, or the next window does not follow the last. */
+  void clearTotals() { distinctCounts.values().forEach(SlidingDistinctCount::clearCounts);
     totals.clear();
     mergedEnd = Long.MIN_VALUE;
   }
@@ -97,7 +106,7 @@ final class PaneMerger {
 
   /** Returns false if no window before {@code toWindow} has a record. */
   private boolean planNextWindow(long toWindow, WindowAdvance advance) {
-    long inheritedWindow = findNumberFrom(inheritedWindows, nextWindow);
+    long inheritedWindow = Panes.findNumberFrom(inheritedWindows, nextWindow);
     long firstPane = findPaneFrom(nextWindow);
     long window =
         firstPane == Long.MAX_VALUE
@@ -113,7 +122,7 @@ final class PaneMerger {
         pane = findPaneFrom(pane + 1)) {
       planMerge(paneTable, pane, 1);
     }
-    planMerge(inheritedWindows, window, 1);
+    planMerge(inheritedWindows, window, 1); distinctCounts.values().forEach(count -> count.planAddition(window, slices));
     // The scan can be planned only when the totals have their final size.
     slices.add(() -> planScan(window, advance));
     mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
@@ -123,13 +132,10 @@ final class PaneMerger {
 
   /** Returns {@code Long.MAX_VALUE} if there is no such pane. */
   private long findPaneFrom(long pane) {
-    return findNumberFrom(paneTable, pane);
+    return Panes.findNumberFrom(paneTable, pane);
   }
 
-  private static long findNumberFrom(PartitionTable table, long number) {
-    Batch values = table.findWindowFrom(Panes.createWindowValues(number));
-    return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
-  }
+  
 
   /**
    * Adds the pane or window {@code number} to the totals, or subtracts it for a {@code sign} of -1.
@@ -166,7 +172,7 @@ final class PaneMerger {
             NO_WINDOW,
             (slots, keySupplier) -> {
               Batch keys = keySupplier.get();
-              int[] visible = results.findVisibleRows(window, keys, aggregates.readValues(slots));
+              int[] visible = results.findVisibleRows(window, keys, readValues(slots, keys));
               for (int row : advance.selectClosingRows(window, keys, visible)) {
                 visibleKeys.addRange(keys, row, row + 1);
               }
@@ -174,7 +180,13 @@ final class PaneMerger {
     slices.add(() -> planOutput(window, visibleKeys.build()));
   }
 
-  private void planOutput(long window, Batch keys) {
+  private List<ValueVector> readValues(Slots slots, Batch keys) {
+  Map<Expression.Aggregate, ValueVector> counts = new HashMap<>();
+  distinctCounts.forEach((aggregate, count) -> counts.put(aggregate, count.readCounts(keys)));
+  return aggregates.readValues(slots, counts);
+}
+
+private void planOutput(long window, Batch keys) {
     int[] order = CanonicalOrder.sortRows(keys);
     for (int chunk = 0; chunk < order.length; chunk += Slots.CHUNK_ROW_COUNT) {
       int from = chunk;
@@ -182,10 +194,11 @@ final class PaneMerger {
           () -> {
             Batch sorted =
                 keys.gather(order, from, Math.min(order.length, from + Slots.CHUNK_ROW_COUNT));
-            results.emitRows(window, sorted, aggregates.readValues(totals.find(sorted)));
+            results.emitRows(window, sorted, readValues(totals.find(sorted), sorted));
           });
     }
-    if (aggregates.isInvertible()) {
+    distinctCounts.values().forEach(count -> count.planRemoval(slices));
+if (aggregates.isInvertible()) {
       planMerge(paneTable, window, -1);
       planMerge(inheritedWindows, window, -1);
     } else {

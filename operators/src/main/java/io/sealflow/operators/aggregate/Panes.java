@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -60,7 +61,13 @@ record Panes(SlidingWindow sliding, int timeColumn) {
     return Batch.of(1, Column.of(FieldType.TIMESTAMP, new long[] {pane}));
   }
 
-  /** Appends to each row the number of its pane, minus {@code offset}. */
+  /** Returns the first pane or window of {@code table} from {@code number} on, or {@code Long.MAX_VALUE}. */
+static long findNumberFrom(PartitionTable table, long number) {
+  Batch values = table.findWindowFrom(createWindowValues(number));
+  return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
+}
+
+/** Appends to each row the number of its pane, minus {@code offset}. */
   Rows appendPane(Rows rows, int offset) {
     int rowCount = rows.getRowCount();
     Column times = rows.getColumn(timeColumn);
