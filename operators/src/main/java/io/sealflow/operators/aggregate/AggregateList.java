@@ -97,10 +97,12 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
   }
 
   List<Aggregate> getDistinctCounts() {
-  return accumulated.stream().filter(each -> each.function() == AggregateFunction.COUNT_DISTINCT).toList();
-}
+    return accumulated.stream()
+        .filter(each -> each.function() == AggregateFunction.COUNT_DISTINCT)
+        .toList();
+  }
 
-static boolean isMergeable(Aggregate aggregate) {
+  static boolean isMergeable(Aggregate aggregate) {
     return aggregate.function() != AggregateFunction.COUNT_DISTINCT
         && (aggregate.function() != AggregateFunction.SUM || aggregate.type() != FieldType.FLOAT64);
   }

@@ -87,8 +87,7 @@ final class AggregateState {
       String namePrefix,
       @Nullable OperatorContext context) {
     this(
-        aggregate ->
-            DistinctFilter.createFilter(Objects.requireNonNull(context), aggregate, ""),
+        aggregate -> DistinctFilter.createFilter(Objects.requireNonNull(context), aggregate, ""),
         list,
         layout,
         namePrefix,
@@ -121,12 +120,14 @@ final class AggregateState {
     loops = new AccumulatorLoops(accumulators, layout.getPresenceFlag());
   }
 
-  /** Allocates accumulators that get only partial states, and therefore store no distinct values. */
-static AggregateState createMergeTarget(AggregateList list, StateLayout layout) {
-  return new AggregateState(null, list, layout, "", RuleVersion.CURRENT);
-}
+  /**
+   * Allocates accumulators that get only partial states, and therefore store no distinct values.
+   */
+  static AggregateState createMergeTarget(AggregateList list, StateLayout layout) {
+    return new AggregateState(null, list, layout, "", RuleVersion.CURRENT);
+  }
 
-/** Allocates the accumulators once for each of {@code namePrefixes}. */
+  /** Allocates the accumulators once for each of {@code namePrefixes}. */
   static List<AggregateState> createCopies(
       AggregateList list, StateLayout layout, List<String> namePrefixes, OperatorContext context) {
     Map<Aggregate, Iterator<DistinctFilter>> filters = new HashMap<>();
@@ -135,7 +136,9 @@ static AggregateState createMergeTarget(AggregateList list, StateLayout layout) 
             filters
                 .computeIfAbsent(
                     aggregate,
-                    _ -> DistinctFilter.createFilters(context, aggregate, "", namePrefixes).iterator())
+                    _ ->
+                        DistinctFilter.createFilters(context, aggregate, "", namePrefixes)
+                            .iterator())
                 .next();
     return namePrefixes.stream()
         .map(
@@ -260,11 +263,17 @@ static AggregateState createMergeTarget(AggregateList list, StateLayout layout) 
   }
 
   /** Counts one new value of the distinct count {@code aggregate} in each of {@code slots}. */
-void countNewValues(Aggregate aggregate, Slots slots) {
-  accumulators.get(aggregates.indexOf(aggregate)).addRows(slots, Column.of(FieldType.INT64, new long[slots.getCount()]), Bitmaps.createFull(slots.getCount()), null);
-}
+  void countNewValues(Aggregate aggregate, Slots slots) {
+    accumulators
+        .get(aggregates.indexOf(aggregate))
+        .addRows(
+            slots,
+            Column.of(FieldType.INT64, new long[slots.getCount()]),
+            Bitmaps.createFull(slots.getCount()),
+            null);
+  }
 
-/**
+  /**
    * Returns the merger of all aggregates, which are in {@code table}. It must be merged before the
    * tables of distinct values.
    */
@@ -291,15 +300,19 @@ void countNewValues(Aggregate aggregate, Slots slots) {
 
   /** Returns the values of the declared aggregates. */
   List<ValueVector> readValues(Slots slots) {
-  return readValues(slots, Map.of());
-}
+    return readValues(slots, Map.of());
+  }
 
-/** As {@link #readValues(Slots)}, with {@code replacements} for some accumulated aggregates. */
-List<ValueVector> readValues(Slots slots, Map<Aggregate, ValueVector> replacements) {
+  /** As {@link #readValues(Slots)}, with {@code replacements} for some accumulated aggregates. */
+  List<ValueVector> readValues(Slots slots, Map<Aggregate, ValueVector> replacements) {
     List<ValueVector> values = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
-      ValueVector replacement = replacements.isEmpty() ? null : replacements.get(aggregates.get(index));
-values.add(replacement != null ? replacement : accumulators.get(index).readValues(slots, aggregates.get(index).type()));
+      ValueVector replacement =
+          replacements.isEmpty() ? null : replacements.get(aggregates.get(index));
+      values.add(
+          replacement != null
+              ? replacement
+              : accumulators.get(index).readValues(slots, aggregates.get(index).type()));
     }
     return computeDeclared(values, Rows.of(Batch.of(slots.getCount())));
   }

@@ -32,33 +32,39 @@ final class DistinctFilter {
   }
 
   /** Returns a filter with a table of its own, whose name starts with {@code tablePrefix}. */
-static DistinctFilter createFilter(OperatorContext context, Expression.Aggregate aggregate, String tablePrefix) {
-  return createFilters(context, aggregate, tablePrefix, List.of("")).getFirst();
-}
+  static DistinctFilter createFilter(
+      OperatorContext context, Expression.Aggregate aggregate, String tablePrefix) {
+    return createFilters(context, aggregate, tablePrefix, List.of("")).getFirst();
+  }
 
-/** Returns a filter for each of {@code namePrefixes}. They share one table. */
-static List<DistinctFilter> createFilters(OperatorContext context, Expression.Aggregate aggregate, String tablePrefix, List<String> namePrefixes) {
-String name = ExpressionText.format(aggregate);
+  /** Returns a filter for each of {@code namePrefixes}. They share one table. */
+  static List<DistinctFilter> createFilters(
+      OperatorContext context,
+      Expression.Aggregate aggregate,
+      String tablePrefix,
+      List<String> namePrefixes) {
+    String name = ExpressionText.format(aggregate);
     FieldType type = Objects.requireNonNull(aggregate.argument()).type();
     StateLayout layout = new StateLayout();
     List<StateLayout.Flag> flags =
         namePrefixes.stream().map(prefix -> layout.addFlag(prefix + "values of " + name)).toList();
-    PartitionTable table = context.createTable(tablePrefix + name, layout, null, Field.of("$value", type));
+    PartitionTable table =
+        context.createTable(tablePrefix + name, layout, null, Field.of("$value", type));
     return flags.stream()
         .map(flag -> new DistinctFilter(flag, context.getGate(), layout, table))
         .toList();
   }
 
   PartitionTable getTable() {
-  return table;
-}
+    return table;
+  }
 
-/** Inserts {@code keys}, which are the gate and a value, and returns the rows that were new. */
-int[] insertValues(Batch keys) {
-  return table.findOrInsert(keys).findFirstRows(isSeen);
-}
+  /** Inserts {@code keys}, which are the gate and a value, and returns the rows that were new. */
+  int[] insertValues(Batch keys) {
+    return table.findOrInsert(keys).findFirstRows(isSeen);
+  }
 
-/** Lets groups be merged; {@code onCommonValue} gets their key for each value that both have. */
+  /** Lets groups be merged; {@code onCommonValue} gets their key for each value that both have. */
   void enableMerging(Consumer<Batch> onCommonValue) {
     layout.setMerger(
         (_, _, key) ->

@@ -48,7 +48,14 @@ final class KeyRangeMerger {
     copiedPanes = new PartitionTable(paneTable.getFields(), paneTable.getWindowColumns(), layout);
     copyMerger =
         new PaneMerger(
-            component, list, panes, copiedPanes, inheritedWindows, copiedAggregates, merger.getDistinctCounts(), results);
+            component,
+            list,
+            panes,
+            copiedPanes,
+            inheritedWindows,
+            copiedAggregates,
+            merger.getDistinctCounts(),
+            results);
   }
 
   /**

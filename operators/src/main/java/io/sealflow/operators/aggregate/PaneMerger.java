@@ -1,12 +1,10 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.expression.ValueVector;
-import java.util.HashMap;
-import java.util.Map;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
@@ -16,7 +14,9 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -32,7 +32,7 @@ final class PaneMerger {
   private final PartitionTable inheritedWindows;
   private final AggregateState paneAggregates;
   private final Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts;
-private final SlidingResults results;
+  private final SlidingResults results;
   private final Schema keySchema;
   private final AggregateState aggregates;
 
@@ -54,7 +54,9 @@ private final SlidingResults results;
       PartitionTable paneTable,
       PartitionTable inheritedWindows,
       AggregateState paneAggregates,
-      Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts, SlidingResults results) { this.distinctCounts = distinctCounts;
+      Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts,
+      SlidingResults results) {
+    this.distinctCounts = distinctCounts;
     this.panes = panes;
     this.paneTable = paneTable;
     this.inheritedWindows = inheritedWindows;
@@ -80,11 +82,12 @@ private final SlidingResults results;
   }
 
   Map<Expression.Aggregate, SlidingDistinctCount> getDistinctCounts() {
-return distinctCounts;
-}
+    return distinctCounts;
+  }
 
-/** Must be called if merged panes change, or the next window does not follow the last. */
-  void clearTotals() { distinctCounts.values().forEach(SlidingDistinctCount::clearCounts);
+  /** Must be called if merged panes change, or the next window does not follow the last. */
+  void clearTotals() {
+    distinctCounts.values().forEach(SlidingDistinctCount::clearCounts);
     totals.clear();
     mergedEnd = Long.MIN_VALUE;
   }
@@ -122,7 +125,8 @@ return distinctCounts;
         pane = findPaneFrom(pane + 1)) {
       planMerge(paneTable, pane, 1);
     }
-    planMerge(inheritedWindows, window, 1); distinctCounts.values().forEach(count -> count.planAddition(window, slices));
+    planMerge(inheritedWindows, window, 1);
+    distinctCounts.values().forEach(count -> count.planAddition(window, slices));
     // The scan can be planned only when the totals have their final size.
     slices.add(() -> planScan(window, advance));
     mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
@@ -134,8 +138,6 @@ return distinctCounts;
   private long findPaneFrom(long pane) {
     return Panes.findNumberFrom(paneTable, pane);
   }
-
-  
 
   /**
    * Adds the pane or window {@code number} to the totals, or subtracts it for a {@code sign} of -1.
@@ -181,12 +183,12 @@ return distinctCounts;
   }
 
   private List<ValueVector> readValues(Slots slots, Batch keys) {
-  Map<Expression.Aggregate, ValueVector> counts = new HashMap<>();
-  distinctCounts.forEach((aggregate, count) -> counts.put(aggregate, count.readCounts(keys)));
-  return aggregates.readValues(slots, counts);
-}
+    Map<Expression.Aggregate, ValueVector> counts = new HashMap<>();
+    distinctCounts.forEach((aggregate, count) -> counts.put(aggregate, count.readCounts(keys)));
+    return aggregates.readValues(slots, counts);
+  }
 
-private void planOutput(long window, Batch keys) {
+  private void planOutput(long window, Batch keys) {
     int[] order = CanonicalOrder.sortRows(keys);
     for (int chunk = 0; chunk < order.length; chunk += Slots.CHUNK_ROW_COUNT) {
       int from = chunk;
@@ -198,7 +200,7 @@ private void planOutput(long window, Batch keys) {
           });
     }
     distinctCounts.values().forEach(count -> count.planRemoval(slices));
-if (aggregates.isInvertible()) {
+    if (aggregates.isInvertible()) {
       planMerge(paneTable, window, -1);
       planMerge(inheritedWindows, window, -1);
     } else {

@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -10,6 +9,7 @@ import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ValueRange;
@@ -61,13 +61,16 @@ record Panes(SlidingWindow sliding, int timeColumn) {
     return Batch.of(1, Column.of(FieldType.TIMESTAMP, new long[] {pane}));
   }
 
-  /** Returns the first pane or window of {@code table} from {@code number} on, or {@code Long.MAX_VALUE}. */
-static long findNumberFrom(PartitionTable table, long number) {
-  Batch values = table.findWindowFrom(createWindowValues(number));
-  return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
-}
+  /**
+   * Returns the first pane or window of {@code table} from {@code number} on, or {@code
+   * Long.MAX_VALUE}.
+   */
+  static long findNumberFrom(PartitionTable table, long number) {
+    Batch values = table.findWindowFrom(createWindowValues(number));
+    return values == null ? Long.MAX_VALUE : values.getColumn(0).values()[0];
+  }
 
-/** Appends to each row the number of its pane, minus {@code offset}. */
+  /** Appends to each row the number of its pane, minus {@code offset}. */
   Rows appendPane(Rows rows, int offset) {
     int rowCount = rows.getRowCount();
     Column times = rows.getColumn(timeColumn);

@@ -1,26 +1,25 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.expression.VectorBuilder;
-import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.operators.expression.ValueVector;
+import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
- * One {@code count(distinct)} of a sliding aggregate. Its values are stored by pane or by window, as
- * {@link SlidingLogic} decides. To merge panes, it counts for each value the panes of the current
- * window that have it, so the next window costs one pane's addition and one's removal. These counts
- * are only a cache, and are in no snapshot.
+ * One {@code count(distinct)} of a sliding aggregate. Its values are stored by pane or by window,
+ * as {@link SlidingLogic} decides. To merge panes, it counts for each value the panes of the
+ * current window that have it, so the next window costs one pane's addition and one's removal.
+ * These counts are only a cache, and are in no snapshot.
  */
 final class SlidingDistinctCount {
   /** A count for each key. A key whose count is 0 has no partition. */
@@ -31,7 +30,10 @@ final class SlidingDistinctCount {
       return new Counts(new PartitionTable(keyFields, new int[0], layout), word);
     }
 
-    /** Adds {@code sign} for each row of {@code keys}, and returns those that this inserts or removes. */
+    /**
+     * Adds {@code sign} for each row of {@code keys}, and returns those that this inserts or
+     * removes.
+     */
     Batch addRows(Batch keys, int sign) {
       Slots slots = table.findOrInsert(keys);
       int[] changedRows = new int[keys.rowCount()];
@@ -69,8 +71,10 @@ final class SlidingDistinctCount {
     List<Field> fields = paneValues.getTable().getFields();
     int numberColumn = fields.size() - 2;
     groupColumns = IntStream.range(0, numberColumn).toArray();
-    groupAndValueColumns = IntStream.range(0, fields.size()).filter(column -> column != numberColumn).toArray();
-    paneCountsByValue = Counts.create(Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
+    groupAndValueColumns =
+        IntStream.range(0, fields.size()).filter(column -> column != numberColumn).toArray();
+    paneCountsByValue =
+        Counts.create(Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
     valueCountsByGroup = Counts.create(fields.subList(0, numberColumn));
   }
 
@@ -92,10 +96,10 @@ final class SlidingDistinctCount {
   /** Adds to {@code slices} the work after which {@link #readCounts} describes {@code window}. */
   void planAddition(long window, Queue<Runnable> slices) {
     if (hasWindow && window != currentWindow + 1) {
-  // The panes of skipped windows may have values of groups that had closed before.
-  clearCounts();
-}
-PartitionTable table = paneValues.getTable();
+      // The panes of skipped windows may have values of groups that had closed before.
+      clearCounts();
+    }
+    PartitionTable table = paneValues.getTable();
     for (long pane = Panes.findNumberFrom(table, hasWindow ? currentWindow + paneCount : window);
         pane < window + paneCount;
         pane = Panes.findNumberFrom(table, pane + 1)) {
@@ -113,18 +117,24 @@ PartitionTable table = paneValues.getTable();
   }
 
   private void planMerge(DistinctFilter values, long number, int sign, Queue<Runnable> slices) {
-    slices.addAll(values.getTable().planVisit(Panes.createWindowValues(number), (_, keys) -> {
-      Batch changed = paneCountsByValue.addRows(keys.get().project(groupAndValueColumns), sign);
-      if (changed.rowCount() > 0) {
-        valueCountsByGroup.addRows(changed.project(groupColumns), sign);
-      }
-    }));
+    slices.addAll(
+        values
+            .getTable()
+            .planVisit(
+                Panes.createWindowValues(number),
+                (_, keys) -> {
+                  Batch changed =
+                      paneCountsByValue.addRows(keys.get().project(groupAndValueColumns), sign);
+                  if (changed.rowCount() > 0) {
+                    valueCountsByGroup.addRows(changed.project(groupColumns), sign);
+                  }
+                }));
   }
 
   /** Returns the number of distinct values of each of {@code groups}. */
   ValueVector readCounts(Batch groups) {
-VectorBuilder counts = new VectorBuilder(FieldType.INT64, groups.rowCount());
-valueCountsByGroup.table.find(groups).gatherWord(valueCountsByGroup.word, counts.getValues());
-return counts.build();
+    VectorBuilder counts = new VectorBuilder(FieldType.INT64, groups.rowCount());
+    valueCountsByGroup.table.find(groups).gatherWord(valueCountsByGroup.word, counts.getValues());
+    return counts.build();
   }
 }

@@ -1,14 +1,9 @@
 package io.sealflow.operators.aggregate;
 
-import java.util.stream.IntStream;
-import java.util.function.BiConsumer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.keyed.Gate;
@@ -24,10 +19,14 @@ import io.sealflow.protocol.engine.SlicedIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +41,18 @@ final class SlidingLogic implements OperatorLogic {
   private static final int MAX_SCANNED_GROUPS_PER_CLOSE = 8;
 
   /**
- * Up to this many windows of a record, a distinct value is stored in each. That costs at most this factor in
- * state, and a step that closes only some keys then merges nothing (journal/sliding-distinct.md).
- */
-private static final int MAX_WINDOWS_PER_DISTINCT_VALUE = 8;
+   * Up to this many windows of a record, a distinct value is stored in each. That costs at most
+   * this factor in state, and a step that closes only some keys then merges nothing
+   * (journal/sliding-distinct.md).
+   */
+  private static final int MAX_WINDOWS_PER_DISTINCT_VALUE = 8;
 
-private final OperatorContext context;
+  private final OperatorContext context;
   private final Panes panes;
   private final AggregateState aggregates;
-  private final Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts = new LinkedHashMap<>();
-private final SlidingResults results;
+  private final Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts =
+      new LinkedHashMap<>();
+  private final SlidingResults results;
   private final PartitionTable table;
 
   /** The table that records do not update. */
@@ -72,12 +73,19 @@ private final SlidingResults results;
     this.panes = panes;
     StateLayout layout = new StateLayout();
     RuleVersion rules = context.getOptions().rules();
-boolean usesPanes = canUsePanes(list, panes, rules);
-list.getDistinctCounts().forEach(each -> distinctCounts.put(each, new SlidingDistinctCount(context, each, panes)));
-aggregates = new AggregateState(each -> {
-  SlidingDistinctCount count = Objects.requireNonNull(distinctCounts.get(each));
-  return usesPanes ? count.getPaneValues() : count.getWindowValues();
-}, list, layout, "", rules);
+    boolean usesPanes = canUsePanes(list, panes, rules);
+    list.getDistinctCounts()
+        .forEach(each -> distinctCounts.put(each, new SlidingDistinctCount(context, each, panes)));
+    aggregates =
+        new AggregateState(
+            each -> {
+              SlidingDistinctCount count = Objects.requireNonNull(distinctCounts.get(each));
+              return usesPanes ? count.getPaneValues() : count.getWindowValues();
+            },
+            list,
+            layout,
+            "",
+            rules);
     results = new SlidingResults(component, list, panes, context);
     // A pane's state must not be restored as a window's.
     inheritedTable = context.createTable(usesPanes ? "windows" : "panes", layout, null);
@@ -88,7 +96,8 @@ aggregates = new AggregateState(each -> {
     layout.setMerger(aggregates.createMerger(() -> table));
     merger =
         usesPanes
-            ? new PaneMerger(component, list, panes, table, inheritedTable, aggregates, distinctCounts, results)
+            ? new PaneMerger(
+                component, list, panes, table, inheritedTable, aggregates, distinctCounts, results)
             : null;
     rangeMerger =
         merger == null ? null : new KeyRangeMerger(component, list, panes, merger, results);
@@ -98,11 +107,17 @@ aggregates = new AggregateState(each -> {
   }
 
   private static boolean canUsePanes(AggregateList list, Panes panes, RuleVersion rules) {
-  boolean mergesDistinctCounts = rules.isAtLeast(RuleVersion.V4) && panes.sliding().getPaneCount() > MAX_WINDOWS_PER_DISTINCT_VALUE;
-  return list.accumulated().stream().allMatch(each -> AggregateList.isMergeable(each) || (mergesDistinctCounts && list.getDistinctCounts().contains(each)));
-}
+    boolean mergesDistinctCounts =
+        rules.isAtLeast(RuleVersion.V4)
+            && panes.sliding().getPaneCount() > MAX_WINDOWS_PER_DISTINCT_VALUE;
+    return list.accumulated().stream()
+        .allMatch(
+            each ->
+                AggregateList.isMergeable(each)
+                    || (mergesDistinctCounts && list.getDistinctCounts().contains(each)));
+  }
 
-@Override
+  @Override
   public void processChunk(int input, Rows rows) {
     if (context.getSignature().paths().getFirst().commutative()) {
       addRows(rows);
@@ -202,11 +217,12 @@ aggregates = new AggregateState(each -> {
       merger.clearTotals();
     }
     phases.add(rangeMerger.emitWindows(advance, groups, minWindow));
-phases.add(() -> {
-  // The close that follows may remove values of earlier closed groups from merged panes.
-  distinctCounts.values().forEach(SlidingDistinctCount::clearCounts);
-  return true;
-});
+    phases.add(
+        () -> {
+          // The close that follows may remove values of earlier closed groups from merged panes.
+          distinctCounts.values().forEach(SlidingDistinctCount::clearCounts);
+          return true;
+        });
   }
 
   private void planClose(Queue<BooleanSupplier> phases) {
@@ -224,45 +240,63 @@ phases.add(() -> {
     if (merger != null) {
       return SlicedIo.DONE;
     }
-    return expandPanes(inheritedTable, (slots, keys) -> aggregates.mergeSlots(table.findOrInsert(keys), slots))
-  .andThen(() -> SlicedIo.forEach(List.copyOf(distinctCounts.entrySet()), entry -> expandValues(entry.getKey(), entry.getValue())));
-}
+    return expandPanes(
+            inheritedTable, (slots, keys) -> aggregates.mergeSlots(table.findOrInsert(keys), slots))
+        .andThen(
+            () ->
+                SlicedIo.forEach(
+                    List.copyOf(distinctCounts.entrySet()),
+                    entry -> expandValues(entry.getKey(), entry.getValue())));
+  }
 
-private SlicedIo expandValues(Expression.Aggregate aggregate, SlidingDistinctCount count) {
-  return expandPanes(count.getPaneValues().getTable(), (_, keys) -> {
-    int[] newRows = count.getWindowValues().insertValues(keys);
-    if (newRows.length > 0) {
-      aggregates.countNewValues(aggregate, table.findOrInsert(keys.gather(newRows, 0, newRows.length)));
-    }
-  });
-}
+  private SlicedIo expandValues(Expression.Aggregate aggregate, SlidingDistinctCount count) {
+    return expandPanes(
+        count.getPaneValues().getTable(),
+        (_, keys) -> {
+          int[] newRows = count.getWindowValues().insertValues(keys);
+          if (newRows.length > 0) {
+            aggregates.countNewValues(
+                aggregate, table.findOrInsert(keys.gather(newRows, 0, newRows.length)));
+          }
+        });
+  }
 
-/** Empties {@code paneTable}; {@code target} gets its slots with their keys in each open window. */
-private SlicedIo expandPanes(PartitionTable paneTable, BiConsumer<Slots, Batch> target) {
-  return SlicedIo.forEach(paneTable.getFirstWindows(Integer.MAX_VALUE),
-     pane -> SlicedIo.forEach(paneTable.planVisit(pane, (slots, keys) -> expandPane(slots, keys.get(), target)), slice -> SlicedIo.of(slice::run)))
-   .andThen(() -> SlicedIo.of(paneTable::clear));
-}
+  /**
+   * Empties {@code paneTable}; {@code target} gets its slots with their keys in each open window.
+   */
+  private SlicedIo expandPanes(PartitionTable paneTable, BiConsumer<Slots, Batch> target) {
+    return SlicedIo.forEach(
+            paneTable.getFirstWindows(Integer.MAX_VALUE),
+            pane ->
+                SlicedIo.forEach(
+                    paneTable.planVisit(
+                        pane, (slots, keys) -> expandPane(slots, keys.get(), target)),
+                    slice -> SlicedIo.of(slice::run)))
+        .andThen(() -> SlicedIo.of(paneTable::clear));
+  }
 
   private void expandPane(Slots paneSlots, Batch keys, BiConsumer<Slots, Batch> target) {
-  int numberColumn = context.getGate().fields().size() - 1;
-  long pane = keys.getColumn(numberColumn).values()[0];
-  long[] firstOpenWindows = advance.getEnds(keys);
-  for (int offset = 0; offset < panes.sliding().getPaneCount(); offset++) {
-    long window = pane - offset;
-    int[] rows = IntStream.range(0, keys.rowCount()).filter(row -> window >= firstOpenWindows[row]).toArray();
-    if (rows.length == 0) {
-      return;
+    int numberColumn = context.getGate().fields().size() - 1;
+    long pane = keys.getColumn(numberColumn).values()[0];
+    long[] firstOpenWindows = advance.getEnds(keys);
+    for (int offset = 0; offset < panes.sliding().getPaneCount(); offset++) {
+      long window = pane - offset;
+      int[] rows =
+          IntStream.range(0, keys.rowCount())
+              .filter(row -> window >= firstOpenWindows[row])
+              .toArray();
+      if (rows.length == 0) {
+        return;
+      }
+      List<Column> columns = new ArrayList<>(keys.gather(rows, 0, rows.length).columns());
+      long[] windows = new long[rows.length];
+      Arrays.fill(windows, window);
+      columns.set(numberColumn, Column.of(FieldType.TIMESTAMP, windows));
+      target.accept(paneSlots.select(rows), new Batch(rows.length, columns));
     }
-    List<Column> columns = new ArrayList<>(keys.gather(rows, 0, rows.length).columns());
-    long[] windows = new long[rows.length];
-    Arrays.fill(windows, window);
-    columns.set(numberColumn, Column.of(FieldType.TIMESTAMP, windows));
-    target.accept(paneSlots.select(rows), new Batch(rows.length, columns));
   }
-}
 
-private void emitWindow(Slots slots, Batch keys) {
+  private void emitWindow(Slots slots, Batch keys) {
     List<Column> columns = keys.columns();
     results.emitRows(
         columns.getLast().values()[0],

@@ -6,8 +6,10 @@ import io.sealflow.api.DoubleSlot;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
+import io.sealflow.api.ListSlot;
 import io.sealflow.api.LongArraySlot;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.MapSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Schema;
@@ -128,6 +130,16 @@ final class CustomConfiguration implements Configuration {
   @Override
   public <T> ObjectSlot<T> declareObject(Codec<T> codec) {
     return new ObjectSlot<>(slotCount++, codec);
+  }
+
+  @Override
+  public <K, V> MapSlot<K, V> declareMap(String name, Codec<K> keyCodec, Codec<V> valueCodec) {
+    return new MapSlot<>(slotCount++, keyCodec, valueCodec);
+  }
+
+  @Override
+  public <T> ListSlot<T> declareList(String name, Codec<T> codec) {
+    return new ListSlot<>(slotCount++, codec);
   }
 
   @Override
