@@ -107,11 +107,17 @@ final class KafkaCommand {
   @Command(name = "export", description = "Writes each record of a sink to a topic once.")
   void exportSink(
       @Parameters(paramLabel = "SINK", description = "The sink.") String sink,
+      @Option(
+              names = "--accept-missed-records",
+              description = "Start a new export although the sink has deleted records.")
+          boolean acceptsMissedRecords,
       @Mixin TopicOptions topicOptions,
       @Mixin ClusterOptions clusterOptions)
       throws IOException, InterruptedException, ExecutionException {
     try (SealflowClient client = clusterOptions.connect()) {
-      new KafkaExporter(client, topicOptions.createClients(), sink, topicOptions.topic).run();
+      new KafkaExporter(
+              client, topicOptions.createClients(), sink, topicOptions.topic, acceptsMissedRecords)
+          .run();
     }
   }
 }

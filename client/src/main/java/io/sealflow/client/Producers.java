@@ -166,7 +166,7 @@ public final class Producers {
               start);
       writer = writers.openProducerWriter(request, this);
       String reason =
-          "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session"
+          "timed out after %d ms; it needs a controller leader, three registered ingest nodes, and the replicas of any earlier session. After an upgrade it may wait for a switch of the rules; see 'sealflow cluster status'"
               .formatted(options.timeout().toMillis());
       timeout = loop.schedule(options.timeout(), () -> onFenced(reason));
     }

@@ -53,11 +53,12 @@ class KafkaExportTest {
         pending: {fields: {text: string}}
         literal: {fields: {text: string}}
         keys: {fields: {text: string}}
+        truncated: {fields: {text: string}}
       components:
         numbered: {type: sequence, input: keys, by: [text]}
         restricted: {type: sequence, input: texts}
       sinks: [contested, shared, orphaned, upgraded, restricted, numbered, batched,
-        log, log-a, pending, literal]
+        log, log-a, truncated, pending, literal]
       """;
 
   @TempDir static Path directory;
@@ -93,6 +94,39 @@ class KafkaExportTest {
       assertThat(findCommittedCursor("shared", name)).contains(committed);
       assertThat(exportRecords(second, "shared", 3)).hasSize(3);
     }
+  }
+
+  @Test
+  void newExportOfASinkThatHasDeletedRecordsMustAcceptThat() throws Exception {
+    try (SinkConsumer consumer = openSubscription("truncated", "test")) {
+      sendTexts("truncated", List.of("deleted"));
+      assertThat(consumer.poll(DeployedPipeline.TIMEOUT)).isNotNull();
+      consumer.commit(consumer.getCursor()).join();
+    }
+    sendTexts("truncated", List.of("retained"));
+    waitUntil(
+        "the first record is deleted",
+        () -> {
+          try (var reader = pipeline.client.openConsumer(ConsumerOptions.of("truncated")).join()) {
+            return reader.getMissedRecords() != null;
+          }
+        });
+
+    try (ChildProcess refused =
+        broker.startConnector(directory, "export", "truncated", "truncated")) {
+      assertThat(refused.waitForExit().error()).contains("has deleted", "--accept-missed-records");
+    }
+    assertThat(broker.readCommitted("truncated")).isEmpty();
+    try (var _ =
+        broker.startConnector(
+            directory, "export", "truncated", "truncated", "--accept-missed-records")) {
+      waitUntil("a record is exported", () -> !broker.readCommitted("truncated").isEmpty());
+    }
+    sendTexts("truncated", List.of("later"));
+
+    assertThat(exportRecords(broker, "truncated", 2))
+        .map(ConsumerRecord::value)
+        .containsExactlyInAnyOrder("{\"text\":\"retained\"}", "{\"text\":\"later\"}");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
+import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
@@ -31,8 +32,16 @@ public final class KafkaExporter {
   private final String sink;
   private final String topic;
   private final ExportPositions positions;
+  private final boolean acceptsMissedRecords;
 
-  public KafkaExporter(SealflowClient client, KafkaClients kafka, String sink, String topic) {
+  /** Unless it {@code acceptsMissedRecords}, a new export fails if the sink has deleted records. */
+  public KafkaExporter(
+      SealflowClient client,
+      KafkaClients kafka,
+      String sink,
+      String topic,
+      boolean acceptsMissedRecords) {
+    this.acceptsMissedRecords = acceptsMissedRecords;
     this.client = client;
     this.kafka = kafka;
     this.sink = sink;
@@ -91,6 +100,7 @@ public final class KafkaExporter {
             .withSubscription(subscription.getName())
             .withCursor(start == null ? null : start.cursor());
     try (SinkConsumer consumer = client.openConsumer(options).get()) {
+      checkMissedRecords(consumer, subscription.getName());
       if (start != null && storedCount == null) {
         subscription.deletePredecessor(positions);
       }
@@ -100,6 +110,19 @@ public final class KafkaExporter {
       commitTransaction(producer, consumer.getCursor());
       consumer.commit(consumer.getCursor()).get();
       exportRecords(producer, router, consumer, partitionCount);
+    }
+  }
+
+  /** The readers of the topic could not learn of the gap. */
+  private void checkMissedRecords(SinkConsumer consumer, String subscription)
+      throws InterruptedException, ExecutionException {
+    MissedRecords missed = consumer.getMissedRecords();
+    if (missed != null && !acceptsMissedRecords) {
+      // It has no commit, and would retain all later records.
+      client.getAdminClient().deleteSubscription(sink, subscription).get();
+      throw new IllegalArgumentException(
+          "the topic '%s' would be incomplete: %s. To export the remaining records, pass --accept-missed-records once"
+              .formatted(topic, missed));
     }
   }
 
