@@ -1,5 +1,6 @@
 package io.sealflow.controller.log;
 
+import io.sealflow.protocol.log.LogRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
@@ -47,6 +48,13 @@ final class LogController {
   private static final int MAX_WAITING_CALLS = 64;
   private static final Duration COMMIT_POLL_DELAY = Duration.ofMillis(50);
 
+  private record Release(LogRequests.ReleaseLog request, IncomingCall<Done> call) {
+    boolean concernsOpenSegment(WrittenLog log) {
+      Segment open = log.getOpenSegment();
+      return open != null && open.number() == request.session().segmentNumber() && log.writerId() == request.session().writerId();
+    }
+  }
+
   private final LeaderContext context;
   private final ReplicaSelector selector;
   private final RecordSendLimiter sendLimiter;
@@ -56,6 +64,7 @@ final class LogController {
   private final OpenSegmentMonitor monitor;
   private final ArrayDeque<OpenCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
+ private @Nullable Release release;
 
   /** The offset on which workers depended when {@link #recovery} was created. */
   private long recoveryDependencyOffset;
@@ -99,6 +108,17 @@ final class LogController {
     }
     waitingCalls.add(new OpenCall(session, previousWriterId, roll, call));
     advance();
+  }
+
+  /** Keeps the final offset of a closed writer, and answers {@code call} once its segment ends. */
+  void releaseSegment(LogRequests.ReleaseLog request, IncomingCall<Done> call) {
+    Release next = new Release(request, call);
+    if (next.concernsOpenSegment(getRecord())) {
+      release = next;
+      advance();
+    } else {
+      call.reply(new Done());
+    }
   }
 
   OpenSegmentMonitor getMonitor() {
@@ -280,7 +300,11 @@ final class LogController {
     waitingCalls.removeIf(
         waiting ->
             waiting.answerIfDecided(log, context.getMetadata(), monitor, getAwaitedOffset()));
-    if (log.status() != Status.RECOVERING) {
+    if (release != null && !release.concernsOpenSegment(log)) {
+ release.call.reply(new Done());
+ release = null;
+ }
+ if (log.status() != Status.RECOVERING) {
       recovery = null;
     }
     switch (log.status()) {
@@ -352,6 +376,9 @@ final class LogController {
   private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
     LogRecovery.Blockage blockage = blocked.getBlockage();
     boolean lacksReplicas = blockage != null && !blockage.absentNodes().isEmpty();
+    if (lacksReplicas && release != null && release.request.endOffset() >= Math.max(log.baseOffset(), getAwaitedOffset())) {
+      return new LogRecovery.Result(release.request.endOffset(), log.baseState());
+    }
     long restrictedEndOffset = Long.MAX_VALUE;
     for (OpenCall waiting : waitingCalls) {
       if (waiting.hasFinalOffset(log, getAwaitedOffset())) {

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog.Segment;
@@ -153,6 +154,18 @@ public final class LogRequests implements MessageCatalog {
     @Override
     public Class<OpenedSegment> getReplyType() {
       return OpenedSegment.class;
+    }
+  }
+
+  /**
+   * States the final offset of a writer that has been closed, for a recovery that lacks replicas. It
+   * is answered when the session's segment has ended, so a new leader gets it again.
+   */
+  @MessageType(id = 129)
+  public record ReleaseLog(Session session, long endOffset) implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
     }
   }
 }
