@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Sink;
@@ -78,8 +79,10 @@ final class BacklogCheck {
       reason = DrainCheck.describePendingShard(topology, incomplete.get(0));
       awaitedReplicas =
           incomplete.stream()
-              .flatMap(
-                  placement -> DrainCheck.getRunningReplicas(topology, placement, nodes).stream())
+              .map(placement -> DrainCheck.getRunningReplicas(topology, placement, nodes))
+              // One replica commits nothing, and its rebuild would count as progress for good.
+              .filter(replicas -> replicas.size() >= Replication.QUORUM)
+              .flatMap(List::stream)
               .toList();
     }
     checkProgress(awaitedReplicas, reason);

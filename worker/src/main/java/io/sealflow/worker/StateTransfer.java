@@ -250,7 +250,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   @Override
   public boolean isUsable(Manifest offered) {
     Manifest own = store.getManifest();
-    return offered.fingerprint().equals(context.getFingerprint())
+    // A peer on its way to a switch point may need this replica's votes to get there.
+    boolean hasFingerprint =
+        owner.getState() instanceof Running
+            ? offered.fingerprint().equals(context.getFingerprint())
+            : context.isFingerprintCurrent(offered.fingerprint());
+    return hasFingerprint
         && !ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
         && (!(owner.getState() instanceof Running running)
             || owner.awaitsSwitch()

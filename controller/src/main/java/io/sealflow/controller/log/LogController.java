@@ -1,6 +1,5 @@
 package io.sealflow.controller.log;
 
-import io.sealflow.protocol.log.LogRequests;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
@@ -12,6 +11,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.RestartAdvice;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.LogRequests.OpenedSegment;
 import io.sealflow.protocol.log.LogRequests.RollLog;
 import io.sealflow.protocol.log.LogRequests.Session;
@@ -51,7 +51,9 @@ final class LogController {
   private record Release(LogRequests.ReleaseLog request, IncomingCall<Done> call) {
     boolean concernsOpenSegment(WrittenLog log) {
       Segment open = log.getOpenSegment();
-      return open != null && open.number() == request.session().segmentNumber() && log.writerId() == request.session().writerId();
+      return open != null
+          && open.number() == request.session().segmentNumber()
+          && log.writerId() == request.session().writerId();
     }
   }
 
@@ -64,7 +66,7 @@ final class LogController {
   private final OpenSegmentMonitor monitor;
   private final ArrayDeque<OpenCall> waitingCalls = new ArrayDeque<>();
   private @Nullable LogRecovery recovery;
- private @Nullable Release release;
+  private @Nullable Release release;
 
   /** The offset on which workers depended when {@link #recovery} was created. */
   private long recoveryDependencyOffset;
@@ -301,10 +303,10 @@ final class LogController {
         waiting ->
             waiting.answerIfDecided(log, context.getMetadata(), monitor, getAwaitedOffset()));
     if (release != null && !release.concernsOpenSegment(log)) {
- release.call.reply(new Done());
- release = null;
- }
- if (log.status() != Status.RECOVERING) {
+      release.call.reply(new Done());
+      release = null;
+    }
+    if (log.status() != Status.RECOVERING) {
       recovery = null;
     }
     switch (log.status()) {
@@ -376,7 +378,9 @@ final class LogController {
   private LogRecovery.@Nullable Result findEndOfWriter(WrittenLog log, LogRecovery blocked) {
     LogRecovery.Blockage blockage = blocked.getBlockage();
     boolean lacksReplicas = blockage != null && !blockage.absentNodes().isEmpty();
-    if (lacksReplicas && release != null && release.request.endOffset() >= Math.max(log.baseOffset(), getAwaitedOffset())) {
+    if (lacksReplicas
+        && release != null
+        && release.request.endOffset() >= Math.max(log.baseOffset(), getAwaitedOffset())) {
       return new LogRecovery.Result(release.request.endOffset(), log.baseState());
     }
     long restrictedEndOffset = Long.MAX_VALUE;

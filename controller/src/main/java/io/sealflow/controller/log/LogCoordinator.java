@@ -108,8 +108,11 @@ public final class LogCoordinator implements LogCloser {
         (request, call) ->
             getWritableLog(request.session().log(), call)
                 .openSegment(request.session(), request.session().writerId(), request, call));
-    context.setCallHandler(LogRequests.ReleaseLog.class, (request, call) -> getWritableLog(request.session().log(), call).releaseSegment(request, call));
- context.setCallHandler(LogRequests.CheckRoll.class, this::handleRollCheck);
+    context.setCallHandler(
+        LogRequests.ReleaseLog.class,
+        (request, call) ->
+            getWritableLog(request.session().log(), call).releaseSegment(request, call));
+    context.setCallHandler(LogRequests.CheckRoll.class, this::handleRollCheck);
     context.setCallHandler(
         LogMessages.ReportSilentWriters.class,
         (request, call) -> {

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits an operator's decision about a poison record. Two replicas must have stopped before it,
@@ -37,6 +39,8 @@ import java.util.TreeMap;
  * any.
  */
 public final class PoisonRecordService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PoisonRecordService.class);
+
   private final ClusterMetadata metadata;
   private final ShardReports reports;
 
@@ -175,6 +179,7 @@ public final class PoisonRecordService {
   }
 
   private void addDecision(ShardPlacement placement, Decision decision, Transaction transaction) {
+    LOGGER.info("Deciding {} for {}, from the stops {}", decision, placement, getStops(placement));
     // A restarted node may have other limits, and process the record.
     decision.stoppedNodes().forEach(nodeId -> transaction.require(RecordKey.ofNode(nodeId)));
     transaction.require(placement.getKey());

@@ -179,7 +179,11 @@ public final class QuorumWriter implements LogWriter {
       channels.forEach(ReplicaChannel::sendCommittedOffset);
       writers.removeWriter(this);
       if (requireNonNull(description).source() == null) {
-        writers.controller.call(new LogRequests.ReleaseLog(getSession(), getCommittedOffset()), ControllerClient.NO_TIMEOUT, done -> {}, error -> LOGGER.debug("Log {} was not released: {}", getLog(), error.getMessage()));
+        writers.controller.call(
+            new LogRequests.ReleaseLog(getSession(), getCommittedOffset()),
+            ControllerClient.NO_TIMEOUT,
+            done -> {},
+            error -> LOGGER.debug("Log {} was not released: {}", getLog(), error.getMessage()));
       }
     }
     channels.forEach(ReplicaChannel::close);

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.log;
 
-import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.topology.Source;
@@ -158,8 +158,8 @@ public final class LogRequests implements MessageCatalog {
   }
 
   /**
-   * States the final offset of a writer that has been closed, for a recovery that lacks replicas. It
-   * is answered when the session's segment has ended, so a new leader gets it again.
+   * States the final offset of a writer that has been closed, for a recovery that lacks replicas.
+   * It is answered when the session's segment has ended, so a new leader gets it again.
    */
   @MessageType(id = 129)
   public record ReleaseLog(Session session, long endOffset) implements ControlRequest<Done> {

@@ -60,6 +60,12 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
                           Arrays.copyOf(feedOffsets.get(feed), merged.get(feed).length)));
     }
 
+    @Override
+    public String toString() {
+      return "offsets %s, cut %d, step %d"
+          .formatted(Arrays.deepToString(feedOffsets.toArray()), cutOffset, step);
+    }
+
     /** Returns the earliest point that includes both this one and {@code other}. */
     public InputPoint merge(InputPoint other) {
       return new InputPoint(

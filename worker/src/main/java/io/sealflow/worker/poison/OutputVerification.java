@@ -1,5 +1,7 @@
 package io.sealflow.worker.poison;
 
+import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
@@ -20,6 +22,7 @@ final class OutputVerification implements Probe {
 
   private final ShardContext context;
   private final Failure failure;
+  private final SkipPoints skipPoints;
 
   /** Null for computed logs, whose stored entries the run computes again. */
   private final @Nullable CommittedOutput committed;
@@ -27,7 +30,12 @@ final class OutputVerification implements Probe {
   private boolean hasPassedLimit;
   private int tickCount;
 
-  OutputVerification(ShardContext context, Failure failure, @Nullable CommittedOutput committed) {
+  OutputVerification(
+      ShardContext context,
+      Failure failure,
+      SkipPoints skipPoints,
+      @Nullable CommittedOutput committed) {
+    this.skipPoints = skipPoints;
     this.context = context;
     this.failure = failure;
     this.committed = committed;
@@ -36,7 +44,25 @@ final class OutputVerification implements Probe {
   @Override
   public void start(ReplicaRun run) {
     if (committed != null) {
-      run.setInputLimit(context.toFrontier(committed.frontier().merge(failure.completed())));
+      advanceLimit(run, committed);
+    }
+  }
+
+  /**
+   * The run first repeats the input that has succeeded, because it omits only later equal records.
+   * It pauses at skip points as any run does.
+   */
+  private void advanceLimit(ReplicaRun run, CommittedOutput logs) {
+    InputPoint current = run.getCompletedFrontier().toInputPoint();
+    InputPoint target =
+        current.hasReached(failure.completed()) ? logs.frontier() : failure.completed();
+    hasPassedLimit = current.hasReached(target);
+    Frontier limit = context.toFrontier(current.merge(target));
+    Frontier skipPoint = skipPoints.findNextPoint(run.getCompletedFrontier());
+    if (hasPassedLimit) {
+      run.setInputLimit(null);
+    } else {
+      run.setInputLimit(skipPoint != null && limit.hasReached(skipPoint) ? skipPoint : limit);
     }
   }
 
@@ -56,11 +82,11 @@ final class OutputVerification implements Probe {
   }
 
   private boolean hasComparedLogs(ReplicaRun run, CommittedOutput logs) {
-    if (run.isAtInputLimit() && run.getOutputs().stream().allMatch(OutputLog::hasCredit)) {
-      hasPassedLimit = true;
-      run.setInputLimit(null);
+    if (run.isAtInputLimit()) {
+      advanceLimit(run, logs);
     }
     return hasPassedLimit
+        && run.getOutputs().stream().allMatch(OutputLog::hasCredit)
         && run.isAtBoundary()
         && (!run.isRecomputing() || logs.isFrontierKnown() || tickCount > SEARCH_TIMEOUT_TICKS);
   }

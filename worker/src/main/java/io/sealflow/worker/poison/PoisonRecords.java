@@ -142,7 +142,7 @@ public final class PoisonRecords {
     }
     Failure failure = getFailure();
     return failure != null && isVerificationDue
-        ? new OutputVerification(context, failure, committed)
+        ? new OutputVerification(context, failure, getSkipPoints(), committed)
         : null;
   }
 
@@ -313,10 +313,7 @@ public final class PoisonRecords {
    * skip would apply, so no stored entry may follow.
    */
   private @Nullable Stop findComputedStop(Failure failure, ReplicaRun run) {
-    if (run.isRecomputing()
-        && failure.isUnorderedWrite()
-        && probe == null
-        && !context.hasCorrection()) {
+    if (run.isRecomputing() && failure.isUnorderedWrite() && probe == null) {
       return null;
     }
     boolean isSkippable =

@@ -8,7 +8,6 @@ import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,8 @@ public record ShardProgram(
     CompiledPipeline pipeline,
     @Nullable Frontier switchPoint,
     List<Decision> pendingCorrections) {
+  private record DecisionCounts(int appliedCount, int knownCount) {}
+
   /**
    * Returns the program for a replica with the checkpoint {@code manifest}, or with none. Returns
    * null if the replica may have processed a record that has been the subject of a decision since.
@@ -33,8 +34,10 @@ public record ShardProgram(
   public static @Nullable ShardProgram select(
       ShardContext context, CompiledPipeline deployed, @Nullable Manifest manifest) {
     List<Decision> decisions = context.getPoisonDecisions();
-    int count = manifest == null ? 0 : countAppliedDecisions(context, manifest);
-    if (!decisions.subList(count, decisions.size()).stream()
+    DecisionCounts counts =
+        manifest == null ? new DecisionCounts(0, 0) : countDecisions(context, manifest);
+    int count = counts.appliedCount;
+    if (!decisions.subList(counts.knownCount, decisions.size()).stream()
         .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()))) {
       return null;
     }
@@ -47,7 +50,7 @@ public record ShardProgram(
       }
     }
     return new ShardProgram(
-        context.getFingerprint(count),
+        context.getFingerprint(count, decisions.size()),
         selectPipeline(context, deployed, decisions.subList(0, count)),
         switchPoint,
         decisions.stream().skip(count).filter(decision -> decision.correction() != null).toList());
@@ -100,14 +103,16 @@ public record ShardProgram(
     return deployed;
   }
 
-  private static int countAppliedDecisions(ShardContext context, Manifest manifest) {
-    return IntStream.rangeClosed(0, context.getPoisonDecisions().size())
-        .filter(count -> manifest.fingerprint().equals(context.getFingerprint(count)))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "the checkpoint belongs to pipeline %s, but pipeline %s is deployed"
-                        .formatted(manifest.fingerprint(), context.getFingerprint())));
+  private static DecisionCounts countDecisions(ShardContext context, Manifest manifest) {
+    for (int known = context.getPoisonDecisions().size(); known >= 0; known--) {
+      for (int applied = known; applied >= 0; applied--) {
+        if (manifest.fingerprint().equals(context.getFingerprint(applied, known))) {
+          return new DecisionCounts(applied, known);
+        }
+      }
+    }
+    throw new IllegalStateException(
+        "the checkpoint belongs to pipeline %s, but pipeline %s is deployed"
+            .formatted(manifest.fingerprint(), context.getFingerprint()));
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The environment of one shard replica. */
@@ -99,12 +100,25 @@ public record ShardContext(
 
   /** Identifies the computation to which the shard's checkpoints belong. */
   public String getFingerprint() {
-    return getFingerprint(getPoisonDecisions().size());
+    int count = getPoisonDecisions().size();
+    return getFingerprint(count, count);
   }
 
-  /** Returns the fingerprint after the first {@code count} poison decisions. */
-  public String getFingerprint(int count) {
-    return getVersion().fingerprint() + (count == 0 ? "" : "+" + count);
+  /**
+   * Returns the fingerprint after the first {@code appliedCount} poison decisions, for a state that
+   * precedes the records of the further ones up to {@code knownCount}.
+   */
+  public String getFingerprint(int appliedCount, int knownCount) {
+    return getVersion().fingerprint()
+        + (appliedCount == 0 ? "" : "+" + appliedCount)
+        + (knownCount == appliedCount ? "" : "/" + knownCount);
+  }
+
+  /** Returns whether any replica may continue from a checkpoint with {@code fingerprint}. */
+  public boolean isFingerprintCurrent(String fingerprint) {
+    int count = getPoisonDecisions().size();
+    return IntStream.rangeClosed(0, count)
+        .anyMatch(appliedCount -> fingerprint.equals(getFingerprint(appliedCount, count)));
   }
 
   public LogId getOutputLog(int output) {
