@@ -39,6 +39,13 @@ import java.util.stream.LongStream;
  */
 public final class ClientAdapter {
   private static final ObjectMapper JSON = new ObjectMapper();
+  /** The finest precision of the release on the class path. */
+  private static final FieldType TIME_TYPE =
+      Stream.of(FieldType.values())
+          .filter(type -> type.name().equals("TIMESTAMP_MICROS"))
+          .findAny()
+          .orElse(FieldType.TIMESTAMP);
+
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final int MAX_POLL_ROW_COUNT = 20_000;
 
@@ -158,9 +165,13 @@ public final class ClientAdapter {
   }
 
   private static CompletableFuture<Map<String, ?>> sendRows(Producer producer, Request request) {
-    BatchBuilder batch = new BatchBuilder(producer.getSchema());
+    BatchBuilder batch =
+        new BatchBuilder(
+            producer.getSchema().fields().stream()
+                .map(field -> field.type() == FieldType.TIMESTAMP ? TIME_TYPE : field.type())
+                .toList());
     if (request.ids == null) {
-      request.rows.forEach(batch::addRow);
+      request.rows.forEach(row -> batch.addRow(convertTimes(producer.getSchema(), row)));
     } else {
       LongStream.range(0, request.ids.count).mapToObj(request.ids::createRow).forEach(batch::addRow);
     }
@@ -173,6 +184,19 @@ public final class ClientAdapter {
                     result.refusals().stream()
                         .map(refusal -> List.of(refusal.sequence(), refusal.code()))
                         .toList()));
+  }
+
+  /** Converts each time that has a fraction of a millisecond to a value of {@link #TIME_TYPE}. */
+  private static List<Object> convertTimes(Schema schema, List<Object> row) {
+    List<Object> values = new ArrayList<>(row);
+    for (int index = 0; index < Math.min(schema.size(), row.size()); index++) {
+      if (schema.getField(index).type() == FieldType.TIMESTAMP
+          && row.get(index) instanceof Double millis) {
+        Instant time = Instant.EPOCH.plus(Math.round(millis * 1000), ChronoUnit.MICROS);
+        values.set(index, TIME_TYPE == FieldType.TIMESTAMP ? (Object) time.toEpochMilli() : time);
+      }
+    }
+    return values;
   }
 
   private static CompletableFuture<Void> sendSeal(Producer producer, Request request) {
@@ -217,13 +241,28 @@ public final class ClientAdapter {
     return Map.of("entries", entries, "cursor", cursor, "caught_up", consumer.hasCaughtUp());
   }
 
+  private static Object convertToMillis(Object value) {
+    return value instanceof Instant time
+        ? (Object) (ChronoUnit.MICROS.between(Instant.EPOCH, time) / 1000.0)
+        : value;
+  }
+
+  /** Uses reflection, because this class is also compiled against earlier releases. */
+  private static Batch getExactRows(SinkBatch batch) {
+    try {
+      return TIME_TYPE == FieldType.TIMESTAMP
+          ? batch.getRows()
+          : (Batch) SinkBatch.class.getMethod("getExactRows").invoke(batch);
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
   private static Entry readEntry(SinkBatch batch, int rowCount) {
+    Batch exactRows = getExactRows(batch);
     List<List<Object>> rows = new ArrayList<>();
     for (int row = 0; row < rowCount; row++) {
-      rows.add(
-          batch.getRecord(row).values().stream()
-              .map(value -> value instanceof Instant time ? (Object) time.toEpochMilli() : value)
-              .toList());
+      rows.add(exactRows.getRow(row).stream().map(ClientAdapter::convertToMillis).toList());
     }
     return new Entry(batch.getEntry().log().toString(), batch.getEntry().offset(), rows);
   }

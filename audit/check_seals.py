@@ -20,10 +20,10 @@ REQUIREMENTS: dict[str, Callable[[Row], list[Requirement]]] = {
     "slot_totals": lambda row: [("payments", None, row[0] + SLOT_MS)],
     "net": lambda row: [("payments", row[0], row[1] + SLOT_MS), ("refunds", None, row[1] + SLOT_MS)],
     "tallies": lambda row: [("votes", row[0], CLOSED)],
-    "balances": lambda row: [("payments", row[0], row[2] + 1), ("refunds", None, row[2] + 1)],
+    "balances": lambda row: [("payments", row[0], int(row[2]) + 1), ("refunds", None, int(row[2]) + 1)],
     "summaries.rows": lambda row: [("payments", row[0], row[1] + SLOT_MS)],
     "bursts.rows": lambda row: [("payments", row[0], row[1] + 1), ("refunds", None, row[1] + 1)],
-    "expiring_digests.rows": lambda row: [("payments", row[0], row[1] + 1), ("refunds", None, row[1] + 1)],
+    "expiring_digests.rows": lambda row: [("payments", row[0], int(row[1]) + 1), ("refunds", None, int(row[1]) + 1)],
     "numbered_slots": lambda row: [("payments", None, row[0] + SLOT_MS), ("refunds", None, row[0] + SLOT_MS)],
 }
 # The sink that must make progress during the outage of a role. Its second column is `slot`.

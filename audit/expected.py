@@ -19,7 +19,7 @@ K = TypeVar("K", bound=Hashable)
 
 CONFLUENT_SINKS = (*SOURCES, "labels", "busy", "matches", "quotients", "keys", "counters.rows", "errors")
 SEALED_SINKS = (
-    *("totals", "holds", "largest", "slot_totals", "net", "answers", "tallies", "balances"),
+    *("totals", "holds", "overdrafts", "largest", "slot_totals", "net", "answers", "tallies", "balances"),
     *("summaries.rows", "bursts.rows", "expiring_digests.rows"),
 )
 ORDERED_SINKS = ("numbered", "ordered_balances", "numbered_slots", "key_numbered", "ordered_digests.rows")
@@ -49,6 +49,11 @@ def accumulate_amounts(events: list[Event]) -> Iterable[tuple[Event, int]]:
     """Yields the events by (time, id), each with the running sum of amount."""
     ordered = sort_events(events)
     return zip(ordered, accumulate(event.amount for event in ordered), strict=True)
+
+
+def has_overdraft(events: list[Event]) -> bool:
+    ordered = sorted(events, key=lambda event: (event.second, event.id))
+    return min(accumulate(event.amount for event in ordered)) < -300
 
 
 def compute_confluent_sinks(saved: dict[str, list[Event]]) -> dict[str, list[Row]]:
@@ -86,6 +91,7 @@ def compute_sealed_sinks(saved: dict[str, list[Event]]) -> dict[str, list[Row]]:
     return {
         "totals": [(*key, *total) for key, total in totals.items()],
         "holds": [(*key, *crossing) for key, crossing in crossings.items() if crossing],
+        "overdrafts": [key for key, events in payments.items() if has_overdraft(events)],
         "largest": [
             (*event, rank)
             for events in payments.values()

@@ -24,7 +24,7 @@ def compute_digests(events: Iterable[Event]) -> list[int]:
 def split_at_gaps(events: list[Event], min_gap_ms: int) -> Iterator[list[Event]]:
     start = 0
     for end in range(1, len(events) + 1):
-        if end == len(events) or events[end].time - events[end - 1].time >= min_gap_ms:
+        if end == len(events) or int(events[end].time) - int(events[end - 1].time) >= min_gap_ms:
             yield events[start:end]
             start = end
 
@@ -46,7 +46,7 @@ def compute_summary(events: list[Event]) -> Row | None:
 def compute_bursts(events: list[Event]) -> Iterator[Row]:
     """A timer fires after the records of its own time, so a gap of exactly BURST_GAP_MS ends no burst."""
     for burst in split_at_gaps(events, BURST_GAP_MS + 1):
-        yield burst[0].key, burst[-1].time + BURST_GAP_MS, compute_digests(burst)[-1]
+        yield burst[0].key, int(burst[-1].time) + BURST_GAP_MS, compute_digests(burst)[-1]
 
 
 def compute_expiring_digests(events: list[Event]) -> Iterator[Row]:

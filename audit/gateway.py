@@ -5,7 +5,7 @@ import json
 import ssl
 import time
 from concurrent.futures import Future
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
@@ -21,6 +21,14 @@ def parse_time(text: str) -> int:
     if text in ("start", "end"):
         return OPEN if text == "start" else CLOSED
     return round(datetime.fromisoformat(text).timestamp() * 1000)
+
+
+def format_event(row: list[object]) -> str:
+    """An epoch number holds no fraction of a millisecond, so such a time is written as ISO 8601."""
+    record = dict(zip(Event._fields, row, strict=False))
+    if isinstance(millis := record.get("time"), float):
+        record["time"] = (datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=millis)).isoformat()
+    return json.dumps(record)
 
 
 class Gateway:
@@ -77,7 +85,7 @@ class Gateway:
         path, session = self._sessions[request["handle"]]
         if request["operation"] == "send":
             first = request["first_sequence"]
-            body = "\n".join(json.dumps(dict(zip(Event._fields, row, strict=False))) for row in request["rows"])
+            body = "\n".join(format_event(row) for row in request["rows"])
             query = urlencode({"first_sequence": first, **session})
             outcome = json.loads(self._send_request("POST", f"{path}/events?{query}", body)[0])
             if session and not outcome["rejected"] and first % POSITION_CHECK_PERIOD == 0:

@@ -25,7 +25,8 @@ class Event(NamedTuple):
     """A source record, with its derived fields."""
 
     id: int
-    time: int
+    # Epoch milliseconds. The fraction is a multiple of 1/8, which a float holds exactly.
+    time: float
     key: int
     amount: int
     label: str | None
@@ -39,8 +40,8 @@ class Violation(NamedTuple):
 
 
 def create_event(row: list[Any]) -> Event:
-    time = row[1]
-    return Event(row[0], time, row[2], row[3], row[4], time - time % SECOND_MS, time - time % SLOT_MS)
+    millis = int(row[1])
+    return Event(row[0], row[1], row[2], row[3], row[4], millis - millis % SECOND_MS, millis - millis % SLOT_MS)
 
 
 def apply_seal(sealed_times: list[int], seal: Json) -> None:

@@ -37,6 +37,8 @@ components:
     order_by: [time, id]
     when: sum(amount) >= 3000
     select: {crossing_id: id, total: sum(amount)}
+  # All events of one second tie, and the unread `id` orders them.
+  overdrafts: {type: threshold, input: payments, by: [key, slot], order_by: [second], when: sum(amount) < -300}
   largest: {type: top, input: payments, by: [key, slot], order_by: [amount desc, id], limit: 2}
   slot_totals: {type: aggregate, input: totals, by: [slot], compute: {total: sum(total), key_count: count(*)}}
   refund_totals: {type: aggregate, input: refunds, by: [key, slot], compute: {refunded: sum(amount)}}
@@ -102,6 +104,6 @@ components:
     inputs: {events: numbered_sample}
     outputs: {rows: {sequence_number: int64, digest: int64}}
     paths: [{from: events, to: rows, label: OW, preserves: [sequence_number]}]
-sinks: [payments, refunds, votes, queries, labels, busy, matches, quotients, keys, totals, holds, largest,
+sinks: [payments, refunds, votes, queries, labels, busy, matches, quotients, keys, totals, holds, overdrafts, largest,
   slot_totals, net, answers, tallies, balances, numbered, ordered_balances, numbered_slots, key_numbered,
   counters.rows, summaries.rows, bursts.rows, expiring_digests.rows, ordered_digests.rows]

@@ -166,6 +166,7 @@ class ProducerDriver:
         generator = self._random
         is_late = generator.random() < 0.003
         event_time = self._get_event_time() - generator.randrange(8_000 if is_late else DISORDER_MS)
+        event_time += generator.randrange(8) / 8
         if self.spec.source == "votes":
             key = min(KEY_COUNT - 1, max(0, self._get_ballot() + generator.randrange(-8 if is_late else 0, 6)))
         else:

@@ -4,7 +4,7 @@ pipeline: card_velocity
 sources:
   card_events:
     fields:
-      event_id: int64
+      event_id: {type: int64, unique: true}
       event_time: timestamp
       merchant_id: int64
       card_id: int64

@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.RuleVersion;
@@ -43,7 +44,8 @@ final class CanonicalOrderRule {
       order =
           Comparator.<String, Boolean>comparing(name -> isWindowOfGate(name, terms, gate))
               .thenComparingLong(name -> getMaxWindowMillis(name, terms))
-              .thenComparing(order);
+              .thenComparing(order)
+              .thenComparing(name -> signature.getComparedType(name) != FieldType.TIMESTAMP_MICROS);
     }
     return writers.getFirst().schema().getNames().stream()
         .filter(name -> windowMillis.applyAsLong(name) < Long.MAX_VALUE)

@@ -1,5 +1,7 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
@@ -25,14 +27,7 @@ final class FieldLineage {
       Lineage targetOrigin = origins.apply(target.field());
       return knownOrigin == null || targetOrigin == null
           ? null
-          : new Query(input, append(knownOrigin, known), append(targetOrigin, target));
-    }
-
-    private static Lineage append(Lineage origin, Lineage next) {
-      return new Lineage(
-          origin.field(),
-          origin.mapping().append(next.mapping()),
-          origin.hasOffset() || next.hasOffset());
+          : new Query(input, knownOrigin.append(known), targetOrigin.append(target));
     }
   }
 
@@ -59,7 +54,17 @@ final class FieldLineage {
     Map<String, Lineage> lineage = new HashMap<>();
     join.getRightCopies().forEach((copy, field) -> lineage.put(copy, Lineage.createCopy(field)));
     if (join.kind() == Component.JoinKind.INNER) {
-      join.on().forEach(field -> lineage.put(field, Lineage.createCopy(field)));
+      Schema right = join.getInputs().getLast().schema();
+      for (String field : join.on()) {
+        FieldType rightType = right.getField(right.requireIndex(field)).type();
+        if (!join.signature().hasMixedPrecisions(field)) {
+          lineage.put(field, Lineage.createCopy(field));
+        } else if (rightType == FieldType.TIMESTAMP_MICROS) {
+          lineage.put(
+              field,
+              Lineage.createCopy(field).append(new TimeMapping.Rounding(1, false), rightType));
+        }
+      }
     }
     return lineage;
   }
@@ -87,6 +92,7 @@ final class FieldLineage {
     TimeMapping known = query.known().mapping();
     TimeMapping target = query.target().mapping();
     return TimeMappingOrder.determinesWindow(known, target)
+            && (!query.known().dropsMicros() || query.target().dropsMicros())
         ? Optional.of(known.retainShifts().invert().append(target))
         : Optional.empty();
   }
@@ -134,6 +140,7 @@ final class FieldLineage {
         start,
         Lineage.createCopy(start),
         SlidingWindow.END_FIELD,
-        new Lineage(start, TimeMapping.IDENTITY.appendShift(sliding.sizeMillis()), true));
+        Lineage.createCopy(start)
+            .append(new TimeMapping.Shift(sliding.sizeMillis()), FieldType.TIMESTAMP));
   }
 }

@@ -1,6 +1,5 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
@@ -137,7 +136,7 @@ final class LatestJoinRule {
     List<SealTerm> rightTerms = streamTerms.apply(right.stream());
     boolean hasUnsealedTime =
         right.schema().fields().stream()
-            .filter(field -> field.type() == FieldType.TIMESTAMP)
+            .filter(field -> field.type().isTimestamp())
             .anyMatch(
                 field ->
                     rightTerms.stream().allMatch(term -> term.findTimeField(field.name()) == null));

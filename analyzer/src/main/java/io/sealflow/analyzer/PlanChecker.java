@@ -1,6 +1,5 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
@@ -63,7 +62,7 @@ final class PlanChecker {
       for (SealTerm.TimeField field : term.timeFields()) {
         int index = stream.schema().indexOf(field.name());
         require(
-            index >= 0 && stream.schema().getField(index).type() == FieldType.TIMESTAMP,
+            index >= 0 && stream.schema().getField(index).type().isTimestamp(),
             stream.name(),
             "has a time field that is no timestamp of its schema");
       }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives functional dependencies. The closure of some fields of a stream is the set of fields in
@@ -34,17 +36,36 @@ final class UniqueKeys {
 
   private final Pipeline pipeline;
   private final DependencyGraph graph;
-  private final SealPropagation seals;
+  private final Function<Component, @Nullable Release> releases;
+  private final boolean trustsDeclarations;
   private final FieldLineage lineage;
   private final Map<String, Schema> schemas;
   private final Map<Key, Set<String>> closures = new HashMap<>();
 
   UniqueKeys(Pipeline pipeline, DependencyGraph graph, SealPropagation seals) {
+    this(pipeline, graph, component -> seals.getPlacement(component).release(), false);
+  }
+
+  private UniqueKeys(
+      Pipeline pipeline,
+      DependencyGraph graph,
+      Function<Component, @Nullable Release> releases,
+      boolean trustsDeclarations) {
     this.pipeline = pipeline;
     this.graph = graph;
-    this.seals = seals;
+    this.releases = releases;
+    this.trustsDeclarations = trustsDeclarations;
     lineage = new FieldLineage(pipeline, graph);
     schemas = pipeline.getStreamSchemas();
+  }
+
+  /** Also trusts the unique fields of sources, which nothing enforces and no placement may need. */
+  static UniqueKeys withDeclaredKeys(Analysis analysis) {
+    return new UniqueKeys(
+        analysis.pipeline(),
+        new DependencyGraph(analysis.pipeline()),
+        component -> analysis.getComponent(component.getName()).release(),
+        true);
   }
 
   /** Returns true only if the records of {@code stream} that agree in {@code fields} are equal. */
@@ -98,7 +119,10 @@ final class UniqueKeys {
     }
   }
 
-  private static void addSourceFields(Source source, Set<String> closure) {
+  private void addSourceFields(Source source, Set<String> closure) {
+    if (trustsDeclarations && source.uniqueFields().stream().anyMatch(closure::contains)) {
+      closure.add(IDENTITY);
+    }
     Map<String, Lineage> origins = new HashMap<>();
     closure.forEach(field -> origins.put(field, Source.traceField(field, source.derived())));
     closure.addAll(findOriginals(origins, closure));
@@ -157,7 +181,9 @@ final class UniqueKeys {
     Set<String> originals = new HashSet<>();
     origins.forEach(
         (field, origin) -> {
-          if (fields.contains(field) && origin.mapping().getWindowSizes().findAny().isEmpty()) {
+          if (fields.contains(field)
+              && !origin.dropsMicros()
+              && origin.mapping().getWindowSizes().findAny().isEmpty()) {
             originals.add(origin.field());
           }
         });
@@ -202,16 +228,28 @@ final class UniqueKeys {
         addInputFields(
             join.getInputs().getLast().stream(),
             FieldLineage.getRightLineage(join),
-            join.on().stream().filter(closure::contains).toList(),
+            join.on().stream()
+                .filter(closure::contains)
+                .filter(field -> hasOneRightValue(join, field))
+                .toList(),
             closure);
     if (left.contains(IDENTITY) && right.contains(IDENTITY)) {
       closure.add(IDENTITY);
     }
   }
 
+  /**
+   * Returns false if a left value of {@code field} matches every microsecond in its millisecond.
+   */
+  private static boolean hasOneRightValue(Component.Join join, String field) {
+    Schema right = join.getInputs().getLast().schema();
+    return right.getField(right.requireIndex(field)).type()
+        == join.signature().getComparedType(field);
+  }
+
   /** Returns whether left records that agree in {@code left} match the same right records. */
   private boolean hasEqualMatches(Component.Join join, Set<String> left) {
-    Release release = seals.getPlacement(join).release();
+    Release release = releases.apply(join);
     return left.contains(IDENTITY)
         || (release == Release.PARTITION && join.interval() == null && left.containsAll(join.on()))
         || (release != null && left.containsAll(join.getInputs().getFirst().schema().getNames()));

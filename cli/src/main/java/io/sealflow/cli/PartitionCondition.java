@@ -61,7 +61,9 @@ final class PartitionCondition {
                               "'%s' is not a field of the partition; its fields are %s"
                                   .formatted(name, allowedFields)));
           values.put(
-              name, ValueText.parseValue(schema.getField(schema.indexOf(name)).type(), text));
+              name,
+              ValueText.parseValue(
+                  schema.getField(schema.indexOf(name)).type().getBaseType(), text));
         });
     return values;
   }

@@ -3,7 +3,6 @@ package io.sealflow.client;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
@@ -145,33 +144,19 @@ final class EventShapes {
    * schema}.
    */
   static Batch normalizeColumns(Schema schema, Batch batch) {
-    List<Column> columns = new ArrayList<>();
-    for (int index = 0; index < schema.size(); index++) {
-      columns.add(
-          normalizeColumn(schema.getField(index).type(), batch.getColumn(index), batch.rowCount()));
-    }
+    List<Column> columns = new ArrayList<>(Timestamps.convertPrecisions(schema, batch).columns());
+    columns.replaceAll(
+        column -> {
+          if (column.type() != FieldType.FLOAT64) {
+            return column;
+          }
+          long[] values = new long[batch.rowCount()];
+          Arrays.setAll(
+              values,
+              row -> CanonicalValues.encodeFloat(Double.longBitsToDouble(column.values()[row])));
+          return new Column(column.type(), values, column.nulls(), column.dictionary());
+        });
     return new Batch(batch.rowCount(), columns);
-  }
-
-  private static Column normalizeColumn(FieldType type, Column column, int rowCount) {
-    if (type == FieldType.TIMESTAMP) {
-      return Timestamps.roundToMillis(column, rowCount, ArrayArena.HEAP);
-    }
-    if (type != FieldType.FLOAT64 && type == column.type()) {
-      return column;
-    }
-    long[] source = column.values();
-    long[] values = new long[rowCount];
-    if (type == FieldType.FLOAT64) {
-      Arrays.setAll(
-          values, row -> CanonicalValues.encodeFloat(Double.longBitsToDouble(source[row])));
-    } else {
-      // EventRules refuses a saturated time, and so only its own row.
-      for (int row = 0; row < rowCount; row++) {
-        values[row] = Timestamps.fromMillisSaturated(type, source[row]);
-      }
-    }
-    return new Column(type, values, column.nulls(), column.dictionary());
   }
 
   /**

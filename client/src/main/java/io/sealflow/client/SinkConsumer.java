@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogPosition;
@@ -49,7 +50,7 @@ public final class SinkConsumer implements AutoCloseable {
 
   /** Returns the schema at the cursor. A replacement of the pipeline can change it. */
   public Schema getSchema() {
-    return schema;
+    return Timestamps.roundToMillis(schema);
   }
 
   /**

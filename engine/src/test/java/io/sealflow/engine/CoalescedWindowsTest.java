@@ -295,8 +295,7 @@ class CoalescedWindowsTest {
         long[] values = LongStream.range(from, from + BATCH_ROW_COUNT).toArray();
         Column integers = Column.of(FieldType.INT64, values);
         engine.acceptRows(
-            0,
-            Batch.of(BATCH_ROW_COUNT, Column.of(FieldType.TIMESTAMP, values), integers, integers));
+            0, Batch.of(BATCH_ROW_COUNT, createTimeColumn(values), integers, integers));
       }
       engine.beginStep(
           new SealStep(1, List.of(new SealStep.SourceAdvance(0, SealMap.FULL, 0, List.of()))));
@@ -395,9 +394,7 @@ class CoalescedWindowsTest {
         sinks: [results]
         """;
     long[] times = LongStream.concat(createSparseTimes(), LongStream.range(0, 198_980)).toArray();
-    Batch rows =
-        Batch.of(
-            times.length, Column.of(FieldType.TIMESTAMP, times), Column.of(FieldType.INT64, times));
+    Batch rows = Batch.of(times.length, createTimeColumn(times), Column.of(FieldType.INT64, times));
     StageEngine.Context context =
         new StageEngine.Context(
             (_, _) -> {}, TestDisks.createDisk(), new MemoryBudget(LIMIT_BYTES));
@@ -426,5 +423,10 @@ class CoalescedWindowsTest {
       sliceCount++;
     }
     return sliceCount;
+  }
+
+  private static Column createTimeColumn(long[] millis) {
+    return Column.of(
+        FieldType.TIMESTAMP_MICROS, Arrays.stream(millis).map(time -> time * 1000).toArray());
   }
 }

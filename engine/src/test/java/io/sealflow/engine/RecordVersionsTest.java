@@ -342,7 +342,7 @@ class RecordVersionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"count(distinct time) >= 9", "count(time) >= 9"})
-  void removedFieldBreaksTiesOnlyBetweenEarlierRecords(String removed) throws IOException {
+  void removedFieldStillBreaksTies(String removed) throws IOException {
     String text =
         """
         components:
@@ -358,7 +358,8 @@ class RecordVersionsTest {
       test.append("events", 1, 2, 120, 2, 2, -50, 3, 3, 50);
 
       assertThat(finishAndRead(test, "holds"))
-          .containsExactlyInAnyOrder(createRow(1, 0, 120), createRow(3, 0, 110));
+          .containsExactlyInAnyOrder(
+              createRow(1, 0, 120), createRow(2, 0, 120), createRow(3, 0, 110));
       assertThat(test.drainAndRead("totals"))
           .containsExactlyInAnyOrder(createRow(1, 0, 2), createRow(2, 0, 2), createRow(3, 0, 3));
     }

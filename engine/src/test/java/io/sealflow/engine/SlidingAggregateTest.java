@@ -104,7 +104,7 @@ class SlidingAggregateTest {
     return PipelineFixture.load(
         """
         pipeline: test
-        sources: {events: {fields: {time: timestamp}, seal: [time]}}
+        sources: {events: {fields: {time: {type: timestamp, precision: ms}}, seal: [time]}}
         components:
           result: {type: aggregate, input: events, by: [], sliding: {time: time, size: 2m, every: 1m}, compute: {row_count: %s}}
         sinks: [result]

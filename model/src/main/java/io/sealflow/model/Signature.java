@@ -119,4 +119,8 @@ public record Signature(
         .map(Field::type)
         .toList();
   }
+
+  public List<Schema> getInputSchemas() {
+    return inputs.stream().map(Input::schema).toList();
+  }
 }

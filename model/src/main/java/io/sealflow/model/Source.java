@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param derived computed fields; each is resolved against {@code schema} and reads only earlier
  *     fields
  * @param schema the sent fields, then the derived fields
+ * @param uniqueFields the sent fields in which no two events are declared to agree
  * @param seal null if the source is never sealed
  * @param maxSealLead null for the default
  */
@@ -30,6 +31,7 @@ public record Source(
     Map<String, TimestampFormat> timestampFormats,
     List<NamedExpression> derived,
     Schema schema,
+    List<String> uniqueFields,
     @Nullable Seal seal,
     Producers producers,
     @Nullable Duration maxSealLead) {
@@ -44,11 +46,7 @@ public record Source(
       Lineage step =
           named.name().equals(origin.field()) ? Expressions.findLineage(named.expression()) : null;
       if (step != null) {
-        origin =
-            new Lineage(
-                step.field(),
-                step.mapping().append(origin.mapping()),
-                step.hasOffset() || origin.hasOffset());
+        origin = step.append(origin);
       }
     }
     return origin;

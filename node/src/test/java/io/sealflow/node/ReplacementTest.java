@@ -251,7 +251,7 @@ class ReplacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {4_000_000_000_000L, Long.MAX_VALUE / 2})
+  @ValueSource(longs = {4_000_000_000_000L, Long.MAX_VALUE / 1000 - 1})
   void futureDatedEventSilencesNoAddedComponent(long futureTime) {
     long now = client.getLoop().getWallClockMillis() / MINUTE * MINUTE;
     send(now, 0, 1);

@@ -145,7 +145,8 @@ class ExpressionTest {
   void computesWindowsOfNearbyAndDistantTimes(String size, long sizeMillis) {
     Component component =
         Fixtures.loadComponent(
-            "{type: map, input: events, select: {value: \"window(time, '%s')\"}}".formatted(size));
+            "{type: map, input: events, select: {value: \"window(time, '%s')\"}}".formatted(size),
+            "ms");
     Random random = new Random(sizeMillis);
     for (int round = 0; round < 640; round++) {
       long base = new long[] {0, Long.MIN_VALUE, Long.MAX_VALUE, random.nextLong()}[round / 160];

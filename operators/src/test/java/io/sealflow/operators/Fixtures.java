@@ -42,7 +42,14 @@ public final class Fixtures {
 
   /** Loads the component whose YAML flow mapping is {@code definition}. */
   public static Component loadComponent(String definition) {
-    return PipelineLoader.loadText(SOURCES + definition.replace('\n', ' ')).getComponent("subject");
+    return loadComponent(definition, "us");
+  }
+
+  /** As {@link #loadComponent(String)}, for sources whose timestamps have {@code precision}. */
+  public static Component loadComponent(String definition, String precision) {
+    String sources =
+        SOURCES.replace("timestamp", "{type: timestamp, precision: " + precision + "}");
+    return PipelineLoader.loadText(sources + definition.replace('\n', ' ')).getComponent("subject");
   }
 
   public static ComponentHarness createHarness(String definition) {

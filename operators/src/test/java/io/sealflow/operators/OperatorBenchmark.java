@@ -20,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -238,7 +239,9 @@ public final class OperatorBenchmark {
     return Batch.of(
         BATCH_ROW_COUNT,
         Column.of(FieldType.INT64, values[0]),
-        Column.of(FieldType.TIMESTAMP, values[1]),
+        Column.of(
+            FieldType.TIMESTAMP_MICROS,
+            Arrays.stream(values[1]).map(millis -> millis * 1000).toArray()),
         Column.of(FieldType.INT64, values[2]),
         Column.of(FieldType.INT64, values[3]),
         Column.of(FieldType.INT64, values[4]),

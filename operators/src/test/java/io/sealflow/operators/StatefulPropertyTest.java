@@ -171,7 +171,8 @@ class StatefulPropertyTest {
   void keysThatAllCollideInTheMultiplicativeHashStayDistinct() {
     long stride =
         new BigInteger("6A09E667F3BCC909", 16).modInverse(BigInteger.TWO.pow(64)).longValue();
-    Component component = Fixtures.loadComponent("{type: sequence, input: events, by: [hour]}");
+    Component component =
+        Fixtures.loadComponent("{type: sequence, input: events, by: [hour]}", "ms");
     Batch rows =
         Fixtures.createBatch(
             component.getInputs().getFirst().schema(),

@@ -5,7 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.load.AnnotationResolver;
+import io.sealflow.model.load.CustomClassResolver;
+import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.StateHistory;
@@ -13,7 +16,11 @@ import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoredPlans {
   /** A field that reads as null, 0 or false if it is absent can be added within a version. */
   public static final int FORMAT_VERSION = 1;
+
+  /** The option of a bundle that lists {@link TimestampDefaults#millisecondNames}. */
+  public static final String MILLISECOND_NAMES = "millisecond_timestamps";
 
   private static final String FILE_NAME = "pipeline.yaml";
   private static final ObjectMapper MAPPER = PlanJson.createMapper();
@@ -102,7 +112,33 @@ public final class StoredPlans {
 
   /** Returns the files of {@code bundle}, to be loaded by {@code rules}. */
   public static PipelineFiles getFiles(Bundle bundle, RuleVersion rules) {
-    return new PipelineFiles(FILE_NAME, bundle.pipelineText(), bundle.tables(), rules);
+    return new PipelineFiles(
+        FILE_NAME, bundle.pipelineText(), bundle.tables(), rules, readMillisecondNames(bundle));
+  }
+
+  /** Parses the YAML of {@code bundle}, without resolving it. */
+  public static PipelineDocument parseDocument(Bundle bundle) {
+    return PipelineDocument.parse(getFiles(bundle, RuleVersion.CURRENT), CustomClassResolver.NONE);
+  }
+
+  /** Returns the timestamps that keep milliseconds, by whichever rules {@code bundle} is loaded. */
+  public static Set<String> readMillisecondNames(Bundle bundle) {
+    if (bundle.plan() != null && !readRules(bundle).isAtLeast(RuleVersion.V4)) {
+      return Set.of(TimestampDefaults.ALL_NAMES);
+    }
+    String names = bundle.options().get(MILLISECOND_NAMES);
+    return names == null ? Set.of() : Set.of(names.split(",", -1));
+  }
+
+  /**
+   * Returns {@code bundle} without its plan, and with {@code names} in {@link #MILLISECOND_NAMES}.
+   */
+  public static Bundle withMillisecondNames(Bundle bundle, Set<String> names) {
+    Map<String, String> options = new TreeMap<>(bundle.options());
+    options.compute(
+        MILLISECOND_NAMES,
+        (_, _) -> names.isEmpty() ? null : String.join(",", new TreeSet<>(names)));
+    return new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), options);
   }
 
   private static JsonNode parsePlan(Bundle bundle) {

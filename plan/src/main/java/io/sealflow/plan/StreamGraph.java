@@ -110,7 +110,9 @@ public final class StreamGraph {
     Expression isLater =
         new Expression.Comparison(
             Expression.ComparisonOperator.GREATER,
-            field,
+            field.type() == FieldType.TIMESTAMP
+                ? field
+                : new Expression.Cast(field, FieldType.TIMESTAMP),
             new Expression.Literal(FieldType.TIMESTAMP, bound));
     return new Expression.Or(List.of(isLater, new Expression.IsNull(field)));
   }

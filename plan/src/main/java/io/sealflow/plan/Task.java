@@ -1,5 +1,8 @@
 package io.sealflow.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -8,6 +11,7 @@ import io.sealflow.model.TimerRules;
 import io.sealflow.protocol.topology.Stage;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +67,7 @@ public record Task(
    *
    * @param index the position among the component's inputs
    * @param fields what the operator, the wait and the sort read, in schema order
+   * @param tieFields the further fields that only the sort reads, to break ties
    * @param tieRank of SORT rows with equal {@code order_by} keys, those of the lower rank go first
    * @param isOutputHeld whether the output and errors that its rows cause wait for their partition
    * @param progressTerms tell the operator after each step the least time that it can still get on
@@ -74,9 +79,16 @@ public record Task(
       Handling handling,
       List<SealTerm> waitTerms,
       List<String> fields,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> tieFields,
       int tieRank,
       boolean isOutputHeld,
-      List<SealTerm> progressTerms) {}
+      List<SealTerm> progressTerms) {
+    /** Returns {@code fields} and {@code tieFields}. */
+    public List<String> getShippedFields() {
+      return Stream.concat(fields.stream(), tieFields.stream()).toList();
+    }
+  }
 
   public String getName() {
     return component.getName();

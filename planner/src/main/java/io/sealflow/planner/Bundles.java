@@ -118,7 +118,10 @@ public final class Bundles {
   private static Bundle addPlan(Bundle bundle, Analysis analysis, ClassLoader classLoader) {
     OperatorCatalog catalog = new OperatorCatalog(classLoader, bundle.options());
     return StoredPlans.attach(
-        bundle, Planner.createPlan(analysis, catalog, PlannerOptions.parse(bundle.options())));
+        analysis.pipeline().rules().isAtLeast(RuleVersion.V4)
+            ? StoredPlans.withMillisecondNames(bundle, StoredPlans.readMillisecondNames(bundle))
+            : bundle,
+        Planner.createPlan(analysis, catalog, PlannerOptions.parse(bundle.options())));
   }
 
   /**

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.Batch;
@@ -14,9 +17,12 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,11 +42,12 @@ class InputValuesTest {
             plain: {type: timestamp, optional: true}
           seal: [time]
           producers: 0
+        instants: {fields: {exact: timestamp, rounded: {type: timestamp, precision: ms}}, producers: 0}
         keys: {fields: {name: string, ratio: float64}, producers: 0}
       components:
         computed: {type: map, input: keys, add: {product: ratio * -1}}
         distinct_keys: {type: distinct, input: computed, by: [name, ratio, product]}
-      sinks: [retries, times, distinct_keys]
+      sinks: [retries, times, instants, distinct_keys]
       """;
 
   @TempDir static Path directory;
@@ -115,6 +122,39 @@ class InputValuesTest {
     assertThat(pipeline.readDrained("times"))
         .hasSize(3)
         .containsOnly(Arrays.asList(TIME_SECONDS * 1000, null));
+  }
+
+  @Test
+  void keepsMicrosecondsAndGivesJavaProgramsMilliseconds() throws Exception {
+    Instant time = Instant.parse("1970-01-01T00:00:01.002345Z");
+    postEvents(0, "instants", "exact,rounded\n%1$s,%1$s".formatted(time.plusNanos(999)));
+    try (Producer producer = pipeline.openProducers("instants", 1).getFirst()) {
+      producer.send(List.of(time.plusNanos(999), time)).join();
+      Column micros = Column.of(FieldType.TIMESTAMP_MICROS, new long[] {1_002_345});
+      producer.sendBatch(Batch.of(1, micros, micros)).join();
+      Batch millis =
+          new BatchBuilder(producer.getSchema())
+              .addRow(List.of(1002, 1002))
+              .addRow(List.of(Long.MAX_VALUE, 0))
+              .build();
+      assertThat(producer.sendBatch(millis).join().refusals())
+          .singleElement()
+          .matches(refusal -> refusal.row() == 1 && refusal.message().contains("precision: ms"));
+    }
+
+    assertThat(pipeline.readDrained("instants")).hasSize(4).containsOnly(List.of(1002L, 1002L));
+    try (SinkConsumer consumer =
+        pipeline.client.openConsumer(ConsumerOptions.of("instants")).join()) {
+      List<Instant> times = new ArrayList<>();
+      while (times.size() < 4) {
+        SinkBatch batch = consumer.poll(DeployedPipeline.TIMEOUT);
+        IntStream.range(0, batch.getRowCount())
+            .forEach(row -> times.add(batch.getInstant("exact", row)));
+      }
+      assertThat(times).containsExactlyInAnyOrder(time, time, time, Instant.ofEpochMilli(1002));
+    }
+    assertThat(gateways.getFirst().get("/v1/sinks/instants?limit=1&wait_ms=30000").body())
+        .contains("{\"exact\":\"" + time + "\",\"rounded\":\"1970-01-01T00:00:01.002Z\"}");
   }
 
   @Test

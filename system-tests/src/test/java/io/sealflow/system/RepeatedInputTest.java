@@ -43,7 +43,7 @@ class RepeatedInputTest {
       pipeline: ids
       sources:
         events:
-          fields: {id: {type: int64, min: -1000}, time: timestamp}
+          fields: {id: {type: int64, min: -1000}, time: {type: timestamp, precision: ms}}
           derived: {tick: "window(time, '100ms')"}
           seal: [id, tick]
           producers: 2 # The second is silent, so nothing closes.

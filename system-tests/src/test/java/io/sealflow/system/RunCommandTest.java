@@ -131,7 +131,7 @@ class RunCommandTest {
      pipeline: windows
      sources:
        events:
-         fields: {time: timestamp}
+         fields: {time: {type: timestamp, precision: ms}}
          derived: {hour: "window(time, '1h')"}
          %s
      components:

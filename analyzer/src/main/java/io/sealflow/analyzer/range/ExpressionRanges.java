@@ -10,6 +10,7 @@ import io.sealflow.model.expression.Expression.ComparisonOperator;
 import io.sealflow.model.expression.Expression.FieldReference;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.protocol.batch.Timestamps;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Interval arithmetic over expressions of type int64, timestamp or bool.
+ * Interval arithmetic over expressions of type int64, timestamp or bool. The range of a timestamp
+ * is that of its milliseconds, rounded down.
  *
  * @param fields the range of each integer field of the input
  * @param aggregatedFields the ranges in all records that the aggregates hold; contains {@code
@@ -88,7 +90,7 @@ public record ExpressionRanges(
       case Expression.In in -> mayBeTrue(expandCandidates(in));
       case Comparison comparison when isInteger(comparison.left().type()) ->
           !getRange(comparison.left())
-              .intersect(getSatisfying(comparison.operator(), getRange(comparison.right())))
+              .intersect(getSatisfying(comparison.operator(), comparison.right()))
               .isEmpty();
       default -> true;
     };
@@ -141,7 +143,7 @@ public record ExpressionRanges(
   }
 
   static boolean isInteger(FieldType type) {
-    return type == FieldType.INT64 || type == FieldType.TIMESTAMP;
+    return type == FieldType.INT64 || type.isTimestamp();
   }
 
   private Range computeRange(Expression expression) {
@@ -149,8 +151,7 @@ public record ExpressionRanges(
       return expression.type() == FieldType.BOOL ? Range.of(0, 1) : Range.INT64;
     }
     return switch (expression) {
-      case Literal literal ->
-          literal.value() instanceof Long value ? Range.of(value, value) : Range.EMPTY;
+      case Literal literal -> computeLiteral(literal);
       case FieldReference reference ->
           applyAssumption(reference, fields.getOrDefault(reference.field().name(), Range.INT64));
       case Aggregate aggregate -> applyAssumption(aggregate, computeAggregate(aggregate));
@@ -163,6 +164,14 @@ public record ExpressionRanges(
       case Expression.Call call -> computeCall(call);
       case Expression.Window _, Expression.Condition _ -> Range.INT64;
     };
+  }
+
+  private static Range computeLiteral(Literal literal) {
+    if (!(literal.value() instanceof Long value)) {
+      return Range.EMPTY;
+    }
+    long rounded = Timestamps.toMillis(literal.type(), value);
+    return Range.of(rounded, rounded);
   }
 
   private Range applyAssumption(Expression subject, Range range) {
@@ -247,8 +256,19 @@ public record ExpressionRanges(
     boolean isBoundSimple =
         bound.getOperands().stream().allMatch(operand -> operand.getOperands().isEmpty());
     return subject instanceof FieldReference && isInteger(subject.type()) && isBoundSimple
-        ? assume(subject, getSatisfying(operator, getRange(bound)))
+        ? assume(subject, getSatisfying(operator, bound))
         : this;
+  }
+
+  private Range getSatisfying(ComparisonOperator operator, Expression bound) {
+    Range range = getRange(bound);
+    // A later or earlier time may be in the same millisecond, unless it precedes the start of one.
+    boolean includesBound =
+        bound.type() == FieldType.TIMESTAMP_MICROS
+            && !(operator == ComparisonOperator.LESS
+                && bound instanceof Literal literal
+                && literal.getObject() instanceof Long);
+    return getSatisfying(operator, range).span(includesBound ? range : Range.EMPTY);
   }
 
   /** Returns the values that satisfy {@code operator} with at least one value of {@code bound}. */
@@ -283,12 +303,14 @@ public record ExpressionRanges(
   private boolean canCastFail(Expression.Cast cast) {
     FieldType from = cast.operand().type();
     return from == FieldType.STRING
+        || cast.type() == FieldType.TIMESTAMP_MICROS
         || (from == FieldType.FLOAT64 && cast.type() == FieldType.INT64)
         || (cast.type() != FieldType.FLOAT64 && hasWideOperand(cast));
   }
 
   private boolean mayOverflow(Expression expression) {
-    return !getLimits(expression).contains(computeRange(expression));
+    return expression.type() == FieldType.TIMESTAMP_MICROS
+        || !getLimits(expression).contains(computeRange(expression));
   }
 
   private boolean hasWideOperand(Expression expression) {

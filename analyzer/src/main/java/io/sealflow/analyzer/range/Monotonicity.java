@@ -93,9 +93,8 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
           getArithmeticDirection(arithmetic);
       case Expression.Negate negate when negate.type() != FieldType.FLOAT64 ->
           getDirection(negate.operand()).reverse();
-      case Expression.Cast cast
-          when cast.operand().type() != FieldType.STRING && cast.type() == FieldType.FLOAT64 ->
-          getDirection(cast.operand());
+      case Expression.Cast cast when preservesOrder(cast) -> getDirection(cast.operand());
+
       case Expression.Coalesce coalesce -> getCoalesceDirection(coalesce);
       case Expression.Call call
           when call.function() == ScalarFunction.LEAST
@@ -105,6 +104,12 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
               .reduce(Direction.CONSTANT, Direction::combine);
       default -> Direction.UNKNOWN;
     };
+  }
+
+  private static boolean preservesOrder(Expression.Cast cast) {
+    FieldType from = cast.operand().type();
+    return (from != FieldType.STRING && cast.type() == FieldType.FLOAT64)
+        || (from.isTimestamp() && cast.type().isTimestamp());
   }
 
   private boolean preservesOrder(Arithmetic arithmetic) {

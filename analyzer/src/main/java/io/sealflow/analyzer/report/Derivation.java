@@ -58,7 +58,7 @@ record Derivation(Analysis analysis, ComponentAnalysis component) {
                   + Phrases.joinNames(
                       component.orderBy().stream().map(SortKey::toString).toList(), "and")
                   + (component.orderBy().isEmpty() ? "" : ", then by ")
-                  + "their remaining fields.");
+                  + "all their other fields in schema order.");
     }
     return steps;
   }

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 
@@ -95,6 +97,11 @@ public final class JsonReport {
     json.writeEndArray();
     writeWait(explanation.longestWait());
     writeStrings("order_by", component.orderBy());
+    json.writeObjectFieldStart("tie_fields");
+    for (Map.Entry<String, List<String>> input : report.findTieFields(component).entrySet()) {
+      writeStrings(input.getKey(), input.getValue());
+    }
+    json.writeEndObject();
     json.writeBooleanField("folds_on_arrival", component.foldsOnArrival());
     json.writeStringField("reuses_order_of", component.reusedOrder());
     writeStrings(

@@ -5,7 +5,11 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.StreamLabel;
+import io.sealflow.analyzer.TieBreakers;
 import io.sealflow.analyzer.advice.Advice;
+import io.sealflow.model.Release;
+import io.sealflow.model.Signature;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,12 +19,14 @@ public final class Report {
   private final Analysis analysis;
   private final Map<String, Advice> advice;
   private final Waits waits;
+  private final TieBreakers tieBreakers;
 
   /** Creates a report. {@code advice} is by component name, and is empty if none was requested. */
   public Report(Analysis analysis, Map<String, Advice> advice) {
     this.analysis = analysis;
     this.advice = advice;
     this.waits = new Waits(analysis);
+    this.tieBreakers = new TieBreakers(analysis);
   }
 
   public Analysis getAnalysis() {
@@ -43,6 +49,18 @@ public final class Report {
 
   public Explanation explainComponent(ComponentAnalysis component) {
     return new Explainer(analysis, waits, component).explainComponent();
+  }
+
+  /** Returns, for each input that {@code component} sorts, the fields that break its ties. */
+  Map<String, List<String>> findTieFields(ComponentAnalysis component) {
+    Map<String, List<String>> fields = new LinkedHashMap<>();
+    for (Signature.Input input : component.component().getInputs()) {
+      if (component.writers().contains(input.name()) || component.release() == Release.PREFIX) {
+        fields.put(input.name(), tieBreakers.findFields(component, input));
+      }
+    }
+    fields.values().removeIf(List::isEmpty);
+    return fields;
   }
 
   /** Returns the longest wait that seals impose on the way to {@code stream}. */

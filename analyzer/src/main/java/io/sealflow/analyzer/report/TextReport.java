@@ -3,7 +3,9 @@ package io.sealflow.analyzer.report;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.analyzer.Phrases;
 import io.sealflow.model.Diagnostic;
+import io.sealflow.model.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,22 @@ public final class TextReport {
     explanation
         .awaitedSources()
         .forEach(source -> details.add("Awaits:     " + source.description() + "."));
+    report
+        .findTieFields(component)
+        .forEach(
+            (input, fields) ->
+                details.add(
+                    "Ties:       Records of `"
+                        + component.component().signature().getInput(input).stream()
+                        + "`"
+                        + (component.orderBy().isEmpty()
+                            ? ""
+                            : " with equal "
+                                + Phrases.formatKey(
+                                    component.orderBy().stream().map(SortKey::field).toList()))
+                        + " are ordered by "
+                        + Phrases.formatKey(fields)
+                        + "."));
     details.add("Without it: " + explanation.anomaly());
     details.add("State:      " + explanation.state());
     details.add("Output:     " + labels);

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
+import java.util.stream.IntStream;
 
 /**
  * Conversions between the two precisions of timestamps. Seals, windows and timers are always in
@@ -106,6 +107,32 @@ public final class Timestamps {
         batch.columns().stream()
             .map(column -> roundToMillis(column, batch.rowCount(), ArrayArena.HEAP))
             .toList());
+  }
+
+  /** Returns {@code batch} with the precisions of {@code schema}, whose leading fields it has. */
+  public static Batch convertPrecisions(Schema schema, Batch batch) {
+    return new Batch(
+        batch.rowCount(),
+        IntStream.range(0, batch.columns().size())
+            .mapToObj(
+                index ->
+                    schema.getField(index).type() == FieldType.TIMESTAMP_MICROS
+                        ? extendToMicros(batch.getColumn(index), batch.rowCount())
+                        : roundToMillis(batch.getColumn(index), batch.rowCount(), ArrayArena.HEAP))
+            .toList());
+  }
+
+  /** A time that overflows saturates, so that only its own row fails {@link #isValidMicros}. */
+  private static Column extendToMicros(Column column, int rowCount) {
+    if (column.type() != FieldType.TIMESTAMP) {
+      return column;
+    }
+    long[] millis = column.values();
+    long[] micros = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      micros[row] = fromMillisSaturated(FieldType.TIMESTAMP_MICROS, millis[row]);
+    }
+    return new Column(FieldType.TIMESTAMP_MICROS, micros, column.nulls(), Column.NO_DICTIONARY);
   }
 
   /** Rounds a column of microseconds down to milliseconds, and returns any other as it is. */

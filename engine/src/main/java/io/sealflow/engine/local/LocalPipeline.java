@@ -2,6 +2,7 @@ package io.sealflow.engine.local;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -103,7 +104,12 @@ public final class LocalPipeline {
     replicaLogs
         .getFirst()
         .getEntries(getSourceLog(source))
-        .add(new LogEntry.Rows(BatchCodec.encode(events)));
+        .add(
+            new LogEntry.Rows(
+                BatchCodec.encode(
+                    Timestamps.convertPrecisions(
+                        topology.sources().get(getSourceLog(source).group().index()).schema(),
+                        events))));
   }
 
   /** Commits a seal step that closes {@code region} behind the events appended so far. */

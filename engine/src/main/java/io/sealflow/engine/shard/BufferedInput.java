@@ -77,6 +77,10 @@ final class BufferedInput {
     Speculation speculation = first.runner().getSpeculation();
     boolean hasLanes = speculation == null && canUseLanes(members);
     List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.keys());
+    // Inputs are merged at their coarsest precision, but each keeps the order of its exact times.
+    leadingOrder.keys().stream()
+        .filter(RowOrder.Key::isRounded)
+        .forEach(key -> keys.add(new RowOrder.Key(key.column(), key.descending())));
     if (hasLanes) {
       keys.addFirst(new RowOrder.Key(layout.getColumnCount(), false));
     }
@@ -86,7 +90,7 @@ final class BufferedInput {
       readers.add(
           new Reader(
               columns.createPort(readers.size()),
-              extendOrder(sharedOrder, member.runner().getReadFields(member.input()), layout)));
+              extendOrder(sharedOrder, member.runner().getComparedFields(member.input()), layout)));
     }
     RowOrder order = isShared ? sharedOrder : readers.getFirst().order();
     buffer =
@@ -126,7 +130,11 @@ final class BufferedInput {
     List<RowOrder.Key> keys = new ArrayList<>();
     for (SortKey key : member.runner().getTask().orderBy()) {
       if (schema.indexOf(key.field()) >= 0) {
-        keys.add(new RowOrder.Key(layout.requireColumn(key.field()), key.descending()));
+        keys.add(
+            new RowOrder.Key(
+                layout.requireColumn(key.field()),
+                key.descending(),
+                member.runner().getTask().component().signature().hasMixedPrecisions(key.field())));
       }
     }
     return new RowOrder(keys);

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Replaces the {@link RemovedFields} of each row by a constant before the row is sorted, so that
- * they break ties only between the rows of the versions that use them.
+ * they break ties only between the rows of the versions that use them, as the rules before V4
+ * require.
  */
 record RemovedFieldMask(
     Versioned<List<String>> removedFields, Schema schema, Layout layout, Consumer<Batch> target)
@@ -24,7 +25,7 @@ record RemovedFieldMask(
     // A task with earlier definitions does not share its buffer.
     Member member = buffer.getFirstMember();
     var fields = RemovedFields.findFields(versions, member.runner().getTask(), member.input());
-    return fields.getCurrent().isEmpty()
+    return fields.getCurrent().isEmpty() || member.runner().comparesUnreadFields()
         ? buffer::accept
         : new RemovedFieldMask(fields, member.getSchema(), layout, buffer::accept);
   }

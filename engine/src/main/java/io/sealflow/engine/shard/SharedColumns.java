@@ -34,7 +34,9 @@ final class SharedColumns {
     List<String> fields =
         shuffleLayout.fields().stream()
             .filter(
-                field -> members.stream().anyMatch(each -> each.input().fields().contains(field)))
+                field ->
+                    members.stream()
+                        .anyMatch(each -> each.input().getShippedFields().contains(field)))
             .toList();
     layout = new Layout(fields, members.size() == 1 ? List.of() : streams);
     fieldColumns = fields.stream().mapToInt(shuffleLayout::requireColumn).toArray();

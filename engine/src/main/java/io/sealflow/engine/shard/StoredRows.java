@@ -45,7 +45,8 @@ final class StoredRows {
     List<Column> columns = new ArrayList<>();
     for (Field field : fields) {
       int column = storedFields.indexOf(field.name());
-      if (column >= 0) {
+      // A replacement may change the type of a field that only breaks ties.
+      if (column >= 0 && stored.getColumn(column).type() == field.type()) {
         columns.add(stored.getColumn(column));
       } else if (field.equals(RecordVersions.FIELD)) {
         columns.add(RecordVersions.createColumn(inheritedVersion, stored.rowCount()));

@@ -6,6 +6,7 @@ import io.sealflow.engine.progress.ClosingCondition;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
@@ -276,8 +277,17 @@ final class TaskRunner {
     return factory.getGateFields();
   }
 
-  /** Returns the fields that break ties in the canonical order. */
-  List<String> getReadFields(Task.Input input) {
+  /** Returns the fields that break ties in the canonical order, in schema order. */
+  List<String> getComparedFields(Task.Input input) {
+    List<String> fields = comparesUnreadFields() ? input.getShippedFields() : getReadFields(input);
+    return getSchema(input).getNames().stream().filter(fields::contains).toList();
+  }
+
+  boolean comparesUnreadFields() {
+    return outputs.getGraph().getPipeline().rules().isAtLeast(RuleVersion.V4);
+  }
+
+  private List<String> getReadFields(Task.Input input) {
     List<String> fields = OperatorCatalog.getReadFields(component, factory, input.index());
     return versionColumn.isInputVersioned(input) ? RecordVersions.appendFieldName(fields) : fields;
   }

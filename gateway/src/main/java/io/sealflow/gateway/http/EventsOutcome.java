@@ -1,7 +1,6 @@
 package io.sealflow.gateway.http;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.gateway.RecordSender;
@@ -136,9 +135,7 @@ final class EventsOutcome {
         Object value = Objects.requireNonNull(values.get(index));
         partition.put(
             field.name(),
-            field.type() == FieldType.TIMESTAMP
-                ? ValueText.formatValue(field.type(), value)
-                : value);
+            field.type().isTimestamp() ? ValueText.formatValue(field.type(), value) : value);
       }
       body.put("partition", partition);
       body.put(

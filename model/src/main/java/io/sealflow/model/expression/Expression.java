@@ -6,6 +6,7 @@ import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.StoredZone;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,8 +27,18 @@ public sealed interface Expression {
   /** Returns the direct subexpressions. */
   List<Expression> getOperands();
 
-  /** A constant: a Long (int64, timestamp), Double, Boolean, String or null. */
+  /**
+   * A constant: a Long (int64, or a timestamp in the unit of its type), Double, Boolean, String or
+   * null.
+   */
   record Literal(FieldType type, @Nullable Object value) implements Expression {
+    /** Returns the value, and a timestamp as by {@link Timestamps#toObject}. */
+    public @Nullable Object getObject() {
+      return value instanceof Long time && type.isTimestamp()
+          ? Timestamps.toObject(type, time)
+          : value;
+    }
+
     @Override
     public List<Expression> getOperands() {
       return List.of();
@@ -57,9 +68,10 @@ public sealed interface Expression {
   }
 
   /**
-   * Arithmetic on two int64 or two float64 values, timestamp - timestamp (int64), or timestamp plus
-   * or minus int64 (timestamp; the timestamp is always {@code left}). It fails on a zero divisor,
-   * on int64 overflow, and if finite float64 operands give an infinite result.
+   * Arithmetic on two int64 or two float64 values, the difference of two timestamps in milliseconds
+   * (int64), or a timestamp plus or minus int64 milliseconds (same precision; the timestamp is
+   * always {@code left}). It fails on a zero divisor, on int64 overflow, and if finite float64
+   * operands give an infinite result.
    */
   record Arithmetic(ArithmeticOperator operator, Expression left, Expression right, FieldType type)
       implements Expression {
@@ -218,7 +230,8 @@ public sealed interface Expression {
    *
    * <ul>
    *   <li>int64 to float64 (nearest), and back (truncated; fails if out of range or NaN);
-   *   <li>int64 to timestamp and back (epoch milliseconds);
+   *   <li>int64 to timestamp and back (epoch milliseconds, rounded down);
+   *   <li>a timestamp to milliseconds (rounded down), or to microseconds (fails on overflow);
    *   <li>bool to int64 (0 or 1), and back (true unless 0);
    *   <li>any type to string, and back, as {@link io.sealflow.model.text.ValueText} formats and
    *       parses it (fails if the string is malformed).
@@ -243,8 +256,8 @@ public sealed interface Expression {
   }
 
   /**
-   * {@code floorDiv(operand, sizeMillis) * sizeMillis} of a timestamp, at least Long.MIN_VALUE.
-   * With a {@code zone}, the start of one of its {@link ZonedWindows}.
+   * {@code floorDiv(operand, sizeMillis) * sizeMillis} of a timestamp's milliseconds, at least
+   * Long.MIN_VALUE. With a {@code zone}, the start of one of its {@link ZonedWindows}.
    */
   record Window(Expression operand, long sizeMillis, @Nullable StoredZone zone)
       implements Expression {

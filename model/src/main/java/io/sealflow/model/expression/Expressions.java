@@ -73,15 +73,31 @@ public final class Expressions {
    * A value that {@code mapping} computes from {@code field}; a copy if that is the identity.
    *
    * @param hasOffset whether the computation has a shift or a time zone
+   * @param dropsMicros whether it rounds microseconds, which a window of 1 ms does although its
+   *     {@code mapping} is the identity
    */
-  public record Lineage(String field, TimeMapping mapping, boolean hasOffset) {
+  public record Lineage(String field, TimeMapping mapping, boolean hasOffset, boolean dropsMicros) {
     public static Lineage createCopy(String field) {
-      return new Lineage(field, TimeMapping.IDENTITY, false);
+      return new Lineage(field, TimeMapping.IDENTITY, false, false);
     }
 
-    private Lineage append(TimeMapping.Step step) {
+    /** Returns this computation followed by that of {@code next}. */
+    public Lineage append(Lineage next) {
       return new Lineage(
-          field, mapping.append(step), hasOffset || !(step instanceof TimeMapping.Rounding));
+          field,
+          mapping.append(next.mapping),
+          hasOffset || next.hasOffset,
+          dropsMicros || next.dropsMicros);
+    }
+
+    /** Returns this computation, whose result has {@code type}, followed by {@code step}. */
+    public Lineage append(TimeMapping.Step step, FieldType type) {
+      return new Lineage(
+          field,
+          mapping.append(step),
+          hasOffset || !(step instanceof TimeMapping.Rounding),
+          dropsMicros
+              || (type == FieldType.TIMESTAMP_MICROS && !(step instanceof TimeMapping.Shift)));
     }
   }
 
@@ -92,7 +108,9 @@ public final class Expressions {
     }
     TimeMapping.Step step = findStep(expression);
     Lineage inner = step == null ? null : findLineage(expression.getOperands().getFirst());
-    return step == null || inner == null ? null : inner.append(step);
+    return step == null || inner == null
+        ? null
+        : inner.append(step, expression.getOperands().getFirst().type());
   }
 
   private static TimeMapping.@Nullable Step findStep(Expression expression) {
@@ -102,8 +120,7 @@ public final class Expressions {
           ? new TimeMapping.Rounding(window.sizeMillis(), false)
           : new TimeMapping.ZonedRounding(window.sizeMillis(), false, zone);
     }
-    if (expression instanceof Expression.Arithmetic arithmetic
-        && arithmetic.type() == FieldType.TIMESTAMP) {
+    if (expression instanceof Expression.Arithmetic arithmetic && arithmetic.type().isTimestamp()) {
       BigInteger millis = findConstant(arithmetic.right());
       if (millis != null && millis.abs().bitLength() < Long.SIZE) {
         boolean isAdded = arithmetic.operator() == Expression.ArithmeticOperator.ADD;

@@ -115,27 +115,35 @@ final class BuiltInReader {
   private Field mergeField(Field first) {
     boolean optional = false;
     boolean sameBounds = true;
+    FieldType type = first.type();
     for (Signature.Input each : inputs) {
       int index = each.schema().indexOf(first.name());
       Field field = index < 0 ? first : each.schema().getField(index);
       optional |= field.optional();
+      type = type.isTimestamp() && field.type() == FieldType.TIMESTAMP_MICROS ? field.type() : type;
       sameBounds &=
           Objects.equals(field.min(), first.min()) && Objects.equals(field.max(), first.max());
     }
-    return (sameBounds ? first : Field.of(first.name(), first.type())).withOptional(optional);
+    return (sameBounds ? first.withType(type) : Field.of(first.name(), type))
+        .withOptional(optional);
   }
 
   private Component readLookup() {
-    InputSchema tableFields = values.readInputSchema(section.require("fields"), "fields");
-    Schema tableSchema = tableFields.schema();
+    InputSchema declared = values.readInputSchema(section.require("fields"), "fields");
     List<String> on = readKey("on");
+    Schema tableSchema =
+        new Schema(
+            declared.schema().fields().stream()
+                .map(field -> on.contains(field.name()) ? limitKeyPrecision(field) : field)
+                .toList());
+    InputSchema tableFields = new InputSchema(tableSchema, declared.timestampFormats());
     Position position = section.require("on").position();
     for (String name : on) {
       FieldType tableType =
           ValueReader.requireField(name, position, tableSchema, "the table's 'fields'").type();
       FieldType inputType =
           ValueReader.requireField(name, position, input.schema(), inputDescription).type();
-      if (tableType != inputType) {
+      if (tableType.getBaseType() != inputType.getBaseType()) {
         throw ErrorCode.TYPE_MISMATCH.createException(
             position,
             "the field '"
@@ -171,6 +179,12 @@ final class BuiltInReader {
             createCopyingPath(input, PathLabel.CR, on)),
         table,
         on);
+  }
+
+  /** Rounds a table's {@code key} like the input's, so that it is unique as they are compared. */
+  private Field limitKeyPrecision(Field key) {
+    FieldType inputType = input.schema().getField(input.schema().requireIndex(key.name())).type();
+    return inputType == FieldType.TIMESTAMP ? key.withType(key.type().getBaseType()) : key;
   }
 
   private Component readDistinct() {

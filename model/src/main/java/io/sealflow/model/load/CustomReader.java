@@ -2,6 +2,7 @@ package io.sealflow.model.load;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
@@ -67,7 +68,9 @@ final class CustomReader {
     pathNodes.forEach(node -> errors.tryRun(() -> paths.add(readPath(node.asMapping("paths")))));
     Signature signature =
         new SignatureReader(definition, List.copyOf(inputs.values()), errors)
-            .readSignature(definition.declaredOutputs(), List.copyOf(paths));
+            .readSignature(
+                outputs.values().stream().map(output -> inheritPrecisions(output, paths)).toList(),
+                List.copyOf(paths));
     Node className = section.find("class");
     Node parameters = section.find("parameters");
     return new Component.Custom(
@@ -75,6 +78,42 @@ final class CustomReader {
         className == null ? null : className.asScalar("class").text(),
         parameters == null ? Map.of() : readParameters(parameters.asMapping("parameters")),
         rules);
+  }
+
+  /** Returns {@code output} with microseconds in each field that preserves microseconds. */
+  private Signature.Output inheritPrecisions(Signature.Output output, List<ComponentPath> paths) {
+    List<Field> fields = new ArrayList<>();
+    for (Field field : output.schema().fields()) {
+      boolean hasMicros =
+          paths.stream()
+              .anyMatch(
+                  path -> path.to().equals(output.name()) && preservesMicros(path, field.name()));
+      if (hasMicros && field.type() == FieldType.TIMESTAMP) {
+        rejectDeclaredPrecision(output.name(), field.name());
+      }
+      fields.add(hasMicros ? field.withType(FieldType.TIMESTAMP_MICROS) : field);
+    }
+    return new Signature.Output(output.name(), output.stream(), new Schema(fields));
+  }
+
+  private boolean preservesMicros(ComponentPath path, String field) {
+    String original = path.preserves().get(field);
+    Schema input = Objects.requireNonNull(inputs.get(path.from())).schema();
+    return original != null
+        && input.getField(input.requireIndex(original)).type() == FieldType.TIMESTAMP_MICROS;
+  }
+
+  private void rejectDeclaredPrecision(String output, String field) {
+    if (definition.section().find("outputs") instanceof Node.Mapping all
+        && all.find(output) instanceof Node.Mapping fields
+        && fields.find(field) instanceof Node.Mapping details
+        && details.find("precision") != null) {
+      errors.add(
+          ErrorCode.TYPE_MISMATCH,
+          details.position(),
+          "the output field '%s' has 'precision: ms', so it cannot preserve a time in microseconds; remove 'precision'"
+              .formatted(field));
+    }
   }
 
   private ComponentPath readPath(Node.Mapping path) {
@@ -177,7 +216,7 @@ final class CustomReader {
                     entry.key().position(),
                     to.schema(),
                     "the output '" + to.name() + "'");
-            if (copy.type() != original.type()) {
+            if (copy.type().getBaseType() != original.type().getBaseType()) {
               throw ErrorCode.TYPE_MISMATCH.createException(
                   entry.key().position(),
                   "the output field '"

@@ -50,17 +50,24 @@ final class ExpressionResolver {
   private final Scope scope;
   private final ExpressionParser parser;
   private final RuleVersion rules;
+
+  /** The type of a timestamp that is parsed from text. */
+  private final FieldType timeType;
+
   private int nodeCount;
 
-  private ExpressionResolver(Node.Scalar text, Scope scope, ExpressionParser parser) {
+  private ExpressionResolver(
+      Node.Scalar text, Scope scope, ExpressionParser parser, FieldType timeType) {
     this.parser = parser;
+    this.timeType = timeType;
     this.rules = parser.getRules();
     this.text = text;
     this.scope = scope;
   }
 
-  static Expression resolveText(Node.Scalar text, Scope scope, ExpressionParser parser) {
-    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser);
+  static Expression resolveText(
+      Node.Scalar text, Scope scope, ExpressionParser parser, FieldType timeType) {
+    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser, timeType);
     Expression expression = resolver.resolveExpression(parser.parseExpression(text));
     resolver.checkSize(expression, 1);
     return resolver.excludeNegativeZero(expression);
@@ -152,7 +159,7 @@ final class ExpressionResolver {
                           position)));
           case SqlParser.InTestContext test -> {
             List<Expression> values =
-                TypeRules.unify(
+                TypeRules.unifyCompared(
                     Stream.concat(
                             Stream.of(subject),
                             test.expression().stream().map(this::resolveExpression))
@@ -240,10 +247,8 @@ final class ExpressionResolver {
     return switch (tree) {
       case SqlParser.LiteralContext literal -> resolveLiteral(literal.value, "");
       case SqlParser.TimestampLiteralContext literal ->
-          TypeRules.parseLiteral(
-              FieldType.TIMESTAMP,
-              unquoteString(literal.STRING().getText()),
-              getPosition(tree.start));
+          TypeRules.parseTimestamp(
+              unquoteString(literal.STRING().getText()), timeType, getPosition(tree.start));
       case SqlParser.ParenthesizedContext inner -> resolveExpression(inner.expression());
       case SqlParser.ConditionalContext conditional -> resolveCase(conditional);
       case SqlParser.CastContext cast -> resolveCast(cast);
@@ -310,7 +315,8 @@ final class ExpressionResolver {
     return result instanceof Expression.Cast cast
             && operand.type() == FieldType.STRING
             && type != FieldType.STRING
-        ? new Expression.Cast(cast.operand(), type, rules == RuleVersion.V1)
+        ? new Expression.Cast(
+            cast.operand(), type.isTimestamp() ? timeType : type, rules == RuleVersion.V1)
         : result;
   }
 
@@ -341,7 +347,7 @@ final class ExpressionResolver {
     }
     ExpressionResolver inner =
         new ExpressionResolver(
-            text, Scope.createScalar(scope.schema(), scope.description()), parser);
+            text, Scope.createScalar(scope.schema(), scope.description()), parser, timeType);
     Expression filter =
         tree.filter == null
             ? null

@@ -144,7 +144,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
                             + size
                             + "'"));
     return new Expression.Window(
-        getArgument(0, FieldType.TIMESTAMP),
+        arguments.getFirst().type().isTimestamp()
+            ? arguments.getFirst()
+            : getArgument(0, FieldType.TIMESTAMP),
         sizeMillis,
         arguments.size() == 2 ? null : zones.readZone(getLiteralText(2), position));
   }

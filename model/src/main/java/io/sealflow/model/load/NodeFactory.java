@@ -1,6 +1,7 @@
 package io.sealflow.model.load;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Position;
@@ -71,6 +72,9 @@ final class NodeFactory {
           new TreeMap<>(Map.of("type", field.type(), "optional", field.optional()));
       Optional.ofNullable(field.min()).ifPresent(min -> details.put("min", min));
       Optional.ofNullable(field.max()).ifPresent(max -> details.put("max", max));
+      if (field.type() == FieldType.TIMESTAMP_MICROS) {
+        details.put("precision", "us");
+      }
       fields.put(field.name(), details);
     }
     return fields;

@@ -2,11 +2,13 @@ package io.sealflow.model.load;
 
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ public final class PipelineDocument {
       TableReader tables,
       ComponentCache cache,
       CustomClassResolver resolver,
-      RuleVersion rules) {}
+      TimestampDefaults timestamps) {}
 
   private final Node.Mapping root;
   private final Context context;
@@ -50,7 +52,7 @@ public final class PipelineDocument {
         },
         new ZoneReader(files.tables()),
         resolver,
-        files.rules());
+        files.getTimestampDefaults());
   }
 
   /**
@@ -65,7 +67,7 @@ public final class PipelineDocument {
         table -> PipelineLoader.readTable(file, table),
         new ZoneReader(Map.of()),
         resolver,
-        RuleVersion.CURRENT);
+        new TimestampDefaults(RuleVersion.CURRENT, Set.of()));
   }
 
   private static PipelineDocument parseText(
@@ -74,7 +76,7 @@ public final class PipelineDocument {
       TableReader.TableSource tables,
       ZoneReader zones,
       CustomClassResolver resolver,
-      RuleVersion rules) {
+      TimestampDefaults timestamps) {
     ErrorCollector errors = new ErrorCollector();
     Node.Mapping root =
         errors.tryGet(() -> YamlReader.readDocument(text, errors).asMapping("the file"));
@@ -88,11 +90,11 @@ public final class PipelineDocument {
             fileName,
             text,
             errors,
-            new ExpressionParser(rules, zones),
-            new TableReader(tables, zones, rules),
+            new ExpressionParser(timestamps.rules(), zones),
+            new TableReader(tables, zones, timestamps.rules()),
             new ComponentCache(),
             resolver,
-            rules));
+            timestamps));
   }
 
   /**
@@ -103,8 +105,13 @@ public final class PipelineDocument {
   public Pipeline resolve() {
     ErrorCollector errors = context.yamlErrors().copy();
     Pipeline pipeline =
-        new PipelineReader(root, new ValueReader(errors, context.parser()))
-            .readPipeline(context.resolver(), context.tables(), context.cache(), context.rules());
+        new PipelineReader(
+                root, new ValueReader(errors, context.parser(), context.timestamps(), ""))
+            .readPipeline(
+                context.resolver(),
+                context.tables(),
+                context.cache(),
+                context.timestamps().rules());
     if (errors.hasErrors()) {
       InvisibleCharacters.addErrors(context.text(), errors);
       throw errors.createException(context.fileName());
@@ -137,6 +144,17 @@ public final class PipelineDocument {
               .map(entry -> Map.of(entry.key().text(), describeNode(entry.value())))
               .toList();
     };
+  }
+
+  /**
+   * Returns the keys of the mapping to which the nested {@code path} leads; none if it is absent.
+   */
+  public Set<String> getKeys(String... path) {
+    Node node = root;
+    for (String key : path) {
+      node = node instanceof Node.Mapping mapping ? mapping.find(key) : null;
+    }
+    return node instanceof Node.Mapping mapping ? Set.copyOf(mapping.entries().keySet()) : Set.of();
   }
 
   /** Returns the {@code table} values of all components. */

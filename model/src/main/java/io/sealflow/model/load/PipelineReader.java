@@ -27,7 +27,7 @@ final class PipelineReader {
   private final Node.Mapping root;
   private final ValueReader values;
   private final ErrorCollector errors;
-  private final Map<String, Schema> declaredSchemas = new HashMap<>();
+  private final Map<String, Schema> sourceSchemas = new HashMap<>();
   private final Set<String> streams = new LinkedHashSet<>();
   private final Set<String> names = new HashSet<>();
 
@@ -47,9 +47,11 @@ final class PipelineReader {
     String name =
         errors.getOrDefault(() -> root.require("pipeline").asScalar("pipeline").text(), "");
     List<Source> sources =
-        readEntries("sources", entry -> new SourceReader(entry, values).readSource());
+        readEntries(
+            "sources",
+            entry -> new SourceReader(entry, values.withOwner(entry.key().text())).readSource());
     for (Source source : sources) {
-      declaredSchemas.put(source.name(), source.schema());
+      sourceSchemas.put(source.name(), source.schema());
       streams.add(source.name());
     }
     List<ComponentDefinition> definitions =
@@ -108,7 +110,7 @@ final class PipelineReader {
       streams.add(definition.name());
     }
     for (Signature.Output output : definition.declaredOutputs()) {
-      declaredSchemas.put(output.stream(), output.schema());
+
       streams.add(output.stream());
     }
   }
@@ -168,15 +170,15 @@ final class PipelineReader {
   private List<Component> readComponents(
       List<ComponentDefinition> definitions, TableReader tables, ComponentCache cache) {
     Map<String, Schema> assumptions = new HashMap<>();
-    for (int pass = 0; pass < MAX_INFERENCE_PASSES; pass++) {
+    // After a cycle, a precision may pass through only one custom component in each pass.
+    long passCount =
+        MAX_INFERENCE_PASSES
+            + definitions.stream().filter(each -> each.type() == ComponentType.CUSTOM).count();
+    for (int pass = 0; pass < passCount; pass++) {
       ErrorCollector passErrors = errors.copy();
       SchemaInference inference =
           new SchemaInference(
-              declaredSchemas,
-              assumptions,
-              new ValueReader(passErrors, values.parser()),
-              tables,
-              cache);
+              sourceSchemas, assumptions, values.withErrors(passErrors), tables, cache);
       Map<String, Component> components = inference.readComponents(definitions);
       if (inference.isConfirmed()) {
         errors.addAll(passErrors);

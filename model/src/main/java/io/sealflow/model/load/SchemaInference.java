@@ -16,9 +16,9 @@ import java.util.Set;
 /**
  * One pass that reads each component once the schemas of its inputs are known.
  *
- * <p>A cycle of built-ins has no such order. The pass then assumes that a union or join on the
- * cycle has the schema of an input, and the caller repeats the pass until every assumption is
- * confirmed.
+ * <p>A cycle has no such order. The pass then assumes that custom components emit the precisions
+ * that they declare, and that a union or join on the cycle has the schema of an input, and the
+ * caller repeats the pass until every assumption is confirmed.
  */
 final class SchemaInference {
   private final Map<String, Schema> schemas;
@@ -35,17 +35,16 @@ final class SchemaInference {
   /**
    * Prepares a pass.
    *
-   * @param declaredSchemas the schemas of sources and of custom components' outputs
    * @param assumptions the schemas assumed for streams on cycles; the pass updates them
    */
   SchemaInference(
-      Map<String, Schema> declaredSchemas,
+      Map<String, Schema> sourceSchemas,
       Map<String, Schema> assumptions,
       ValueReader values,
       TableReader tables,
       ComponentCache cache) {
     this.cache = cache;
-    this.schemas = new HashMap<>(declaredSchemas);
+    this.schemas = new HashMap<>(sourceSchemas);
     this.schemas.putAll(assumptions);
     this.assumptions = assumptions;
     this.values = values;
@@ -68,7 +67,7 @@ final class SchemaInference {
       while (!candidates.isEmpty()) {
         readIfReady(candidates.poll());
       }
-    } while (assumeSchema());
+    } while (assumeCustomOutputs() || assumeSchema());
     if (!pending.isEmpty() && !values.errors().hasErrors()) {
       ComponentDefinition first = pending.values().iterator().next();
       values.errors().setComponent(first.name());
@@ -114,17 +113,36 @@ final class SchemaInference {
                     () ->
                         custom
                             ? new CustomReader(definition, inputs, values).readComponent()
-                            : new BuiltInReader(definition, List.copyOf(inputs), values, tables)
+                            : new BuiltInReader(
+                                    definition,
+                                    List.copyOf(inputs),
+                                    values.withOwner(definition.name()),
+                                    tables)
                                 .readComponent());
     if (component == null) {
+      assumeDeclaredOutputs(definition);
       return;
     }
     components.put(definition.name(), component);
-    Schema schema = component.getOutputs().getFirst().schema();
-    if (assumptions.containsKey(definition.name())) {
-      confirmed &= schema.equals(assumptions.put(definition.name(), schema));
-    } else if (!custom) {
-      publishSchema(definition.name(), schema);
+    for (Signature.Output output : component.getOutputs()) {
+      if (assumptions.containsKey(output.stream())) {
+        confirmed &= output.schema().equals(assumptions.put(output.stream(), output.schema()));
+      } else {
+        publishSchema(output.stream(), output.schema());
+      }
+    }
+  }
+
+  private boolean assumeCustomOutputs() {
+    pending.values().forEach(this::assumeDeclaredOutputs);
+    return !candidates.isEmpty();
+  }
+
+  private void assumeDeclaredOutputs(ComponentDefinition definition) {
+    for (Signature.Output output : definition.declaredOutputs()) {
+      if (assumptions.putIfAbsent(output.stream(), output.schema()) == null) {
+        publishSchema(output.stream(), output.schema());
+      }
     }
   }
 

@@ -71,7 +71,7 @@ record SignatureReader(
     return List.copyOf(keys);
   }
 
-  /** Checks that every input has the field {@code name}, with one type. */
+  /** Checks that every input has the field {@code name}, with one type of any precision. */
   void checkCommonField(String name, Position position) {
     Signature.Input first = inputs.getFirst();
     FieldType type =
@@ -79,7 +79,7 @@ record SignatureReader(
     for (Signature.Input input : inputs) {
       FieldType other =
           ValueReader.requireField(name, position, input.schema(), describeStream(input)).type();
-      if (other != type) {
+      if (other.getBaseType() != type.getBaseType()) {
         throw ErrorCode.TYPE_MISMATCH.createException(
             position,
             "the field '"

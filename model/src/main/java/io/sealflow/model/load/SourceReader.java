@@ -45,7 +45,7 @@ final class SourceReader {
       throw ErrorCode.INVALID_VALUE.createException(
           fieldsNode.position(), "'fields' is empty; a source needs at least one field");
     }
-    InputSchema input = values.readInputSchema(fieldsNode, "fields");
+    InputSchema input = values.readInputSchema(fieldsNode, "fields", "unique");
     Schema sentSchema = input.schema();
     Schema schema = sentSchema;
     List<NamedExpression> derived = new ArrayList<>();
@@ -71,9 +71,27 @@ final class SourceReader {
         input.timestampFormats(),
         List.copyOf(derived),
         schema,
+        sentSchema.fields().stream()
+            .filter(field -> isUnique(fieldsNode.asMapping("fields"), field))
+            .map(Field::name)
+            .toList(),
         seal,
         new ProducersReader(errors, seal != null && seal.time() == null).readProducers(section),
         readMaxSealLead());
+  }
+
+  private boolean isUnique(Node.Mapping fields, Field field) {
+    if (!(fields.find(field.name()) instanceof Node.Mapping details
+        && errors.getOrDefault(() -> details.getBoolean("unique", false), false))) {
+      return false;
+    }
+    if (field.optional()) {
+      errors.add(
+          ErrorCode.INVALID_VALUE,
+          details.position(),
+          "the unique field '" + field.name() + "' may be null; remove 'optional' or 'unique'");
+    }
+    return true;
   }
 
   private Source.@Nullable Seal readSeal(Schema schema, List<NamedExpression> derived) {

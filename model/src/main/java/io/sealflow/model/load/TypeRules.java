@@ -8,7 +8,9 @@ import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** The implicit conversions, and the types of operators. */
@@ -23,7 +25,8 @@ final class TypeRules {
   }
 
   /**
-   * Converts {@code value} implicitly: NULL to any type, int64 to float64, a literal to timestamp.
+   * Converts {@code value} implicitly: NULL to any type, int64 to float64, a literal to timestamp,
+   * and a timestamp to another precision.
    */
   static Expression coerce(Expression value, FieldType type, String context, Position position) {
     if (value.type() == type) {
@@ -33,15 +36,15 @@ final class TypeRules {
       if (constant == null) {
         return new Literal(type, null);
       }
-      if (type == FieldType.TIMESTAMP
-          && (literalType == FieldType.STRING || literalType == FieldType.INT64)) {
-        return parseLiteral(type, constant.toString(), position);
+      if (type.isTimestamp() && literalType != FieldType.BOOL && literalType != FieldType.FLOAT64) {
+        return parseLiteral(type, String.valueOf(((Literal) value).getObject()), position);
       }
       if (type == FieldType.FLOAT64 && literalType == FieldType.INT64) {
         return new Literal(type, ((Long) constant).doubleValue());
       }
     }
-    if (type == FieldType.FLOAT64 && value.type() == FieldType.INT64) {
+    if ((type == FieldType.FLOAT64 && value.type() == FieldType.INT64)
+        || (type.isTimestamp() && value.type().isTimestamp())) {
       return new Expression.Cast(value, type);
     }
     throw ErrorCode.TYPE_MISMATCH.createException(
@@ -56,12 +59,12 @@ final class TypeRules {
                 : "; convert it with CAST(... AS " + type + ")"));
   }
 
-  /** Converts {@code values} to their common type. */
+  /** Converts {@code values} to their common type, which has the finest of their precisions. */
   static List<Expression> unify(List<Expression> values, String context, Position position) {
     FieldType common = null;
     for (Expression value : values) {
       boolean widens =
-          value.type() == FieldType.TIMESTAMP
+          (value.type().isTimestamp() && common != FieldType.TIMESTAMP_MICROS)
               || (value.type() == FieldType.FLOAT64 && common == FieldType.INT64);
       if (!value.equals(NULL) && (common == null || widens)) {
         common = value.type();
@@ -69,6 +72,42 @@ final class TypeRules {
     }
     FieldType type = common == null ? NULL.type() : common;
     return values.stream().map(value -> coerce(value, type, context, position)).toList();
+  }
+
+  /**
+   * Converts {@code values} to the type in which they are compared. Timestamps take the coarsest
+   * precision, but a literal adapts to the others.
+   */
+  static List<Expression> unifyCompared(
+      List<Expression> values, String context, Position position) {
+    boolean hasMicros =
+        values.stream().anyMatch(value -> value.type() == FieldType.TIMESTAMP_MICROS);
+    return hasMicros && values.stream().anyMatch(value -> needsMillis(value, context, position))
+        ? values.stream()
+            .map(value -> coerce(value, FieldType.TIMESTAMP, context, position))
+            .toList()
+        : unify(values, context, position);
+  }
+
+  private static boolean needsMillis(Expression time, String context, Position position) {
+    return time instanceof Literal
+        ? coerce(time, FieldType.TIMESTAMP, context, position) instanceof Literal(_, Long millis)
+            && !Timestamps.fitsMicros(millis)
+        : time.type() == FieldType.TIMESTAMP;
+  }
+
+  /**
+   * Returns a literal of the coarsest precision, up to {@code finestType}, that keeps its digits.
+   */
+  static Literal parseTimestamp(String text, FieldType finestType, Position position) {
+    Literal rounded = parseLiteral(FieldType.TIMESTAMP, text, position);
+    if (!(rounded.value() instanceof Long millis && Timestamps.fitsMicros(millis))) {
+      return rounded;
+    }
+    Literal exact = parseLiteral(finestType, text, position);
+    return Objects.equals(exact.value(), Timestamps.fromMillis(finestType, millis))
+        ? rounded
+        : exact;
   }
 
   static Expression requireNumber(Expression value, String context, Position position) {
@@ -85,9 +124,10 @@ final class TypeRules {
 
   static Literal parseLiteral(FieldType type, String text, Position position) {
     try {
+      Object value =
+          ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS, ZoneRulesSource.NONE);
       return new Literal(
-          type,
-          ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS, ZoneRulesSource.NONE));
+          type, type.isTimestamp() ? (Object) Timestamps.fromObject(type, value) : value);
     } catch (IllegalArgumentException exception) {
       throw ErrorCode.INVALID_VALUE.createException(
           position, String.valueOf(exception.getMessage()));
@@ -101,10 +141,14 @@ final class TypeRules {
       String symbol,
       Position position) {
     String context = "'" + symbol + "'";
-    boolean leftIsTime = left.type() == FieldType.TIMESTAMP;
-    boolean rightIsTime = right.type() == FieldType.TIMESTAMP;
+    boolean leftIsTime = left.type().isTimestamp();
+    boolean rightIsTime = right.type().isTimestamp();
     if (operator == ArithmeticOperator.SUBTRACT && leftIsTime && rightIsTime) {
-      return new Expression.Arithmetic(operator, left, right, FieldType.INT64);
+      return new Expression.Arithmetic(
+          operator,
+          coerce(left, FieldType.TIMESTAMP, context, position),
+          coerce(right, FieldType.TIMESTAMP, context, position),
+          FieldType.INT64);
     }
     if (operator == ArithmeticOperator.ADD && !leftIsTime && rightIsTime) {
       return createArithmetic(operator, right, left, symbol, position);
@@ -112,7 +156,7 @@ final class TypeRules {
     if (leftIsTime
         && (operator == ArithmeticOperator.ADD || operator == ArithmeticOperator.SUBTRACT)) {
       return new Expression.Arithmetic(
-          operator, left, coerce(right, FieldType.INT64, context, position), FieldType.TIMESTAMP);
+          operator, left, coerce(right, FieldType.INT64, context, position), left.type());
     }
     List<Expression> operands =
         unify(
@@ -129,12 +173,12 @@ final class TypeRules {
       Expression left,
       Expression right,
       Position position) {
-    List<Expression> operands = unify(List.of(left, right), "the comparison", position);
+    List<Expression> operands = unifyCompared(List.of(left, right), "the comparison", position);
     return new Expression.Comparison(operator, operands.get(0), operands.get(1));
   }
 
   static Expression createCast(Expression value, FieldType type, Position position) {
-    if (value.type() == type) {
+    if (value.type().getBaseType() == type) {
       return value;
     }
     if (value.equals(NULL)) {

@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Durations;
 import io.sealflow.model.Position;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
@@ -19,16 +20,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the values that sources and components have in common: names, fields and expressions. */
-record ValueReader(ErrorCollector errors, ExpressionParser parser) {
-  private static final List<String> FIELD_KEYS = List.of("type", "optional", "min", "max");
+/**
+ * Reads the values that sources and components have in common: names, fields and expressions.
+ *
+ * @param owner the name of the source or component that is read
+ */
+record ValueReader(
+    ErrorCollector errors, ExpressionParser parser, TimestampDefaults timestamps, String owner) {
+  private static final List<String> FIELD_KEYS =
+      List.of("type", "optional", "min", "max", "precision");
   private static final List<String> INPUT_FIELD_KEYS =
-      List.of("type", "optional", "min", "max", "unit", "time_zone");
+      List.of("type", "optional", "min", "max", "precision", "unit", "time_zone");
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern STREAM_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_-]*");
+
+  ValueReader withErrors(ErrorCollector newErrors) {
+    return new ValueReader(newErrors, parser, timestamps, owner);
+  }
+
+  ValueReader withOwner(String newOwner) {
+    return new ValueReader(errors, parser, timestamps, newOwner);
+  }
 
   static String readFieldName(Node.Scalar name) {
     return checkName(name, FIELD_NAME, "letters, digits and '_', and must not start with a digit");
@@ -64,12 +81,16 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
 
   /** Reads a map from field names to types. A field with an error is left out. */
   Schema readSchema(Node node, String key) {
-    return readSchema(node, key, FIELD_KEYS);
+    return readSchema(node, key, FIELD_KEYS, _ -> FieldType.TIMESTAMP);
   }
 
-  /** As {@link #readSchema(Node, String)}, for fields whose values are parsed from text. */
-  InputSchema readInputSchema(Node node, String key) {
-    Schema schema = readSchema(node, key, INPUT_FIELD_KEYS);
+  /**
+   * As {@link #readSchema(Node, String)}, for fields whose values are parsed from text. The caller
+   * reads {@code furtherKeys}.
+   */
+  InputSchema readInputSchema(Node node, String key, String... furtherKeys) {
+    List<String> keys = Stream.concat(INPUT_FIELD_KEYS.stream(), Stream.of(furtherKeys)).toList();
+    Schema schema = readSchema(node, key, keys, field -> timestamps.getType(owner, field));
     Map<String, TimestampFormat> formats = new LinkedHashMap<>();
     for (Field field : schema.fields()) {
       if (node.asMapping(key).find(field.name()) instanceof Node.Mapping details
@@ -102,11 +123,18 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
     }
   }
 
-  private Schema readSchema(Node node, String key, List<String> fieldKeys) {
+  private Schema readSchema(
+      Node node, String key, List<String> fieldKeys, Function<String, FieldType> defaultTimeTypes) {
     List<Field> fields = new ArrayList<>();
     for (Node.Entry entry : node.asMapping(key).entries().values()) {
       Field field =
-          errors.tryGet(() -> readField(readFieldName(entry.key()), entry.value(), fieldKeys));
+          errors.tryGet(
+              () ->
+                  readField(
+                      readFieldName(entry.key()),
+                      entry.value(),
+                      fieldKeys,
+                      defaultTimeTypes.apply(entry.key().text())));
       if (field == null) {
         errors.markFieldInvalid(entry.key().text());
       } else {
@@ -135,12 +163,12 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
     return new Schema(List.copyOf(unique.values()));
   }
 
-  private Field readField(String name, Node node, List<String> keys) {
+  private Field readField(String name, Node node, List<String> keys, FieldType defaultTimeType) {
     if (!(node instanceof Node.Mapping details)) {
-      return Field.of(name, node.asType());
+      return Field.of(name, readType(node, null, defaultTimeType));
     }
     details.checkKeys(keys, errors);
-    FieldType type = details.require("type").asType();
+    FieldType type = readType(details.require("type"), details.find("precision"), defaultTimeType);
     Number min = readBound(details, "min", type);
     Number max = readBound(details, "max", type);
     if (min != null && max != null && compareNumbers(min, max) > 0) {
@@ -148,6 +176,21 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
           node.position(), "min " + min + " of '" + name + "' is greater than max " + max);
     }
     return new Field(name, type, details.getBoolean("optional", false), min, max);
+  }
+
+  private static FieldType readType(
+      Node name, @Nullable Node precision, FieldType defaultTimeType) {
+    FieldType type = name.asType();
+    if (precision == null) {
+      return type.isTimestamp() ? defaultTimeType : type;
+    }
+    if (!type.isTimestamp()) {
+      throw ErrorCode.INVALID_VALUE.createException(
+          precision.position(), "'precision' applies only to timestamp, but the type is " + type);
+    }
+    return precision.asChoice("precision", List.of("ms", "us")).equals("us")
+        ? FieldType.TIMESTAMP_MICROS
+        : FieldType.TIMESTAMP;
   }
 
   /** Compares two Long or two Double values. */
@@ -203,7 +246,7 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
         () -> {
           Node.Scalar text = section.require(key).asScalar(key);
           return TypeRules.coerce(
-              ExpressionResolver.resolveText(text, scope, parser),
+              ExpressionResolver.resolveText(text, scope, parser, timestamps.getType(owner)),
               FieldType.BOOL,
               "'" + key + "'",
               text.position());
@@ -227,7 +270,8 @@ record ValueReader(ErrorCollector errors, ExpressionParser parser) {
             () ->
                 new NamedExpression(
                     readFieldName(entry.key()),
-                    ExpressionResolver.resolveText(entry.value().asScalar(name), scope, parser)));
+                    ExpressionResolver.resolveText(
+                        entry.value().asScalar(name), scope, parser, timestamps.getType(owner))));
     if (expression == null) {
       errors.markFieldInvalid(name);
     }

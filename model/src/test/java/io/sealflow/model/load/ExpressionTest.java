@@ -9,6 +9,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Position;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Arithmetic;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
@@ -16,6 +17,7 @@ import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +41,8 @@ class ExpressionTest {
     return ExpressionResolver.resolveText(
         new Node.Scalar(Position.START, text, true, 0),
         new ExpressionResolver.Scope(SCHEMA, "the test", true, null),
-        new ExpressionParser(rules, new ZoneReader(Map.of())));
+        new ExpressionParser(rules, new ZoneReader(Map.of())),
+        new TimestampDefaults(rules, Set.of()).getType("test"));
   }
 
   @ParameterizedTest

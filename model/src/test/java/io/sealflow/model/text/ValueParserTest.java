@@ -7,6 +7,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.TimestampFormat;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -51,6 +52,33 @@ class ValueParserTest {
       TimestampFormat.Unit unit, String zone, String text, long extraMillis) {
     assertThat(parse(FieldType.TIMESTAMP, new TimestampFormat(unit, zone), text))
         .isEqualTo(TIME + extraMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", 1970-01-01T00:00:01.0023Z, 1002300",
+    ", 1970-01-01 01:00:01.002345999+01:00, 1002345",
+    ", '1970-01-01T00:00:01,00234Z', 1002340",
+    ", 1969-12-31T23:59:59.9999991Z, -1",
+    ", 1002, 1002000",
+    "S, 1.0023456, 1002345",
+    "S, -0.0000001, -1",
+    "MS, 1002.3456, 1002345",
+    "US, 1002345, 1002345",
+    "US, 1002345.9, 1002345",
+    "NS, -1001, -2"
+  })
+  void roundsDownToThePrecisionOfTheField(
+      TimestampFormat.Unit unit, String text, long expectedMicros) {
+    for (FieldType type : List.of(FieldType.TIMESTAMP, FieldType.TIMESTAMP_MICROS)) {
+      ValueParser parser = new ValueParser(type, new TimestampFormat(unit, null));
+      // A repeated date takes the path without allocation.
+      for (int repetition = 0; repetition < 3; repetition++) {
+        assertThat(parser.parse(text.toCharArray(), 0, text.length()))
+            .isEqualTo(
+                type == FieldType.TIMESTAMP ? Math.floorDiv(expectedMicros, 1000) : expectedMicros);
+      }
+    }
   }
 
   @ParameterizedTest

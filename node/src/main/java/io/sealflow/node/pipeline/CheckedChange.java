@@ -9,6 +9,7 @@ import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
+import io.sealflow.planner.change.DeployedPrecisions;
 import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.planner.change.SealWindows;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -142,7 +143,8 @@ public record CheckedChange(
             status.sourcesSealedAhead(),
             active.number() > 1,
             emptySources),
-        bundle,
+        DeployedPrecisions.inheritPrecisions(
+            running, status.getVersions().topology().sources(), bundle),
         overrides.accepted,
         overrides.reset);
   }

@@ -83,7 +83,7 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
   }
 
   private static @Nullable Interval findInterval(Expression value, List<Expression> checks) {
-    if (value.type() != FieldType.INT64 && value.type() != FieldType.TIMESTAMP) {
+    if (value.type() != FieldType.INT64 && !value.type().isTimestamp()) {
       return null;
     }
     if (value instanceof Literal) {
@@ -95,6 +95,14 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
     return switch (value) {
       case Aggregate aggregate -> findAggregateInterval(aggregate);
       case Arithmetic arithmetic -> findArithmeticInterval(arithmetic, checks);
+      case Expression.Cast(var time, var type, _)
+          when time.type().isTimestamp() && type == FieldType.TIMESTAMP -> {
+        Interval exact = findInterval(time, checks);
+        yield exact == null
+            ? null
+            : new Interval(
+                new Expression.Cast(exact.lower, type), new Expression.Cast(exact.upper, type));
+      }
       default -> null;
     };
   }

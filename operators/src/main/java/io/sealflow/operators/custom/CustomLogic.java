@@ -306,7 +306,7 @@ final class CustomLogic implements OperatorLogic {
     boolean isWritable = isWriter[input];
     invocation.callback = Invocation.Callback.RECORD;
     for (int row = 0; row < slots.getCount(); row++) {
-      long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
+      long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.getMillis(row);
       invocation.row = row;
 
       state.bindRow(row, true);

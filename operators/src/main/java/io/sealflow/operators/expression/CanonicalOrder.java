@@ -32,10 +32,13 @@ public final class CanonicalOrder {
         : Long.compare(left, right);
   }
 
-  /** Compares values of two columns of the same type. */
+  /** Compares values of two columns of the same type, and timestamps at the coarser precision. */
   public static int compareCells(Column left, int leftRow, Column right, int rightRow) {
     if (left.isNull(leftRow) || right.isNull(rightRow)) {
       return Boolean.compare(right.isNull(rightRow), left.isNull(leftRow));
+    }
+    if (left.type() != right.type()) {
+      return Long.compare(left.getMillis(leftRow), right.getMillis(rightRow));
     }
     return left.type() == FieldType.STRING
         ? compareStrings(left.getString(leftRow), right.getString(rightRow))

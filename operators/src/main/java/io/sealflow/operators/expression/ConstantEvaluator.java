@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A literal. Its column is filled once and shared by all batches that are not longer. */
 final class ConstantEvaluator implements ValueEvaluator {
-  private final Expression.Literal literal;
+  private final @Nullable Object constant;
   private Column column;
 
   ConstantEvaluator(Expression.Literal literal) {
-    this.literal = literal;
+    constant = literal.getObject();
     VectorBuilder builder = new VectorBuilder(literal.type(), 1);
-    builder.setObject(0, literal.value());
+    builder.setObject(0, constant);
     Column value = builder.build().column();
     column =
         new Column(
@@ -20,7 +20,7 @@ final class ConstantEvaluator implements ValueEvaluator {
   }
 
   @Nullable Object getValue() {
-    return literal.value();
+    return constant;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.StoredZone;
 import io.sealflow.protocol.time.ZonedWindows;
 import java.util.HashSet;
@@ -46,7 +47,7 @@ public final class ExpressionCompiler {
           new ArithmeticEvaluator(
               arithmetic.operator(),
               compileValue(arithmetic.left()),
-              compileValue(arithmetic.right()),
+              compileValue(scaleRightOperand(arithmetic)),
               arithmetic.type(),
               ExpressionProperties.containsIntegerSum(arithmetic));
       case Expression.Negate negate -> compileNegation(negate.operand());
@@ -87,6 +88,17 @@ public final class ExpressionCompiler {
         yield scope -> TruthVector.fromValues(value.evaluate(scope), scope.getRowCount());
       }
     };
+  }
+
+  /** Returns the right operand, in the unit of the timestamp to which it is added. */
+  private static Expression scaleRightOperand(Expression.Arithmetic arithmetic) {
+    return arithmetic.type() == FieldType.TIMESTAMP_MICROS
+        ? new Expression.Arithmetic(
+            ArithmeticOperator.MULTIPLY,
+            arithmetic.right(),
+            new Literal(FieldType.INT64, (long) Timestamps.MICROS_PER_MILLI),
+            FieldType.INT64)
+        : arithmetic.right();
   }
 
   private List<ValueEvaluator> compileValues(List<Expression> expressions) {

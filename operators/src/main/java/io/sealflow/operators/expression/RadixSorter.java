@@ -135,6 +135,10 @@ public final class RadixSorter {
       for (int index = from; index < to; index++) {
         target[index] = ranks[(int) values[indexes[index]]] ^ flippedBits;
       }
+    } else if (orderKeys.get(keyIndex).isRounded()) {
+      for (int index = from; index < to; index++) {
+        target[index] = column.getMillis(indexes[index]) ^ flippedBits;
+      }
     } else if (column.type() == FieldType.FLOAT64) {
       for (int index = from; index < to; index++) {
         target[index] = CanonicalOrder.toOrderedBits(values[indexes[index]]) ^ flippedBits;

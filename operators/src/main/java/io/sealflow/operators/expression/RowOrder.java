@@ -2,6 +2,7 @@ package io.sealflow.operators.expression;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 
 /**
@@ -9,8 +10,16 @@ import java.util.List;
  * order; descending is the exact reverse.
  */
 public record RowOrder(List<Key> keys) {
-  /** A column to sort by. */
-  public record Key(int column, boolean descending) {}
+  /**
+   * A column to sort by.
+   *
+   * @param isRounded whether timestamps of one millisecond tie
+   */
+  public record Key(int column, boolean descending, @SinceRevision(4) boolean isRounded) {
+    public Key(int column, boolean descending) {
+      this(column, descending, false);
+    }
+  }
 
   public int compare(Batch left, int leftRow, Batch right, int rightRow) {
     return compare(left, leftRow, this, right, rightRow);
@@ -21,8 +30,11 @@ public record RowOrder(List<Key> keys) {
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       Column rightColumn = right.getColumn(rightOrder.keys.get(index).column());
+      Column leftColumn = left.getColumn(key.column());
       int order =
-          CanonicalOrder.compareCells(left.getColumn(key.column()), leftRow, rightColumn, rightRow);
+          key.isRounded() && !leftColumn.isNull(leftRow) && !rightColumn.isNull(rightRow)
+              ? Long.compare(leftColumn.getMillis(leftRow), rightColumn.getMillis(rightRow))
+              : CanonicalOrder.compareCells(leftColumn, leftRow, rightColumn, rightRow);
       if (order != 0) {
         return key.descending() ? -order : order;
       }

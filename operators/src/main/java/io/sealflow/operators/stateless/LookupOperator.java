@@ -1,5 +1,6 @@
 package io.sealflow.operators.stateless;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.table.TableColumn;
@@ -18,6 +19,10 @@ public final class LookupOperator implements StatelessOperator {
   private final int inputColumnCount;
   private final int[] keyColumns;
   private final BitSet keyColumnSet = new BitSet();
+
+  /** The positions in the key of the timestamps that are compared in milliseconds. */
+  private final int[] millisecondKeys;
+
   private final LookupIndex index;
 
   private final List<TableColumn> valueColumns = new ArrayList<>();
@@ -28,6 +33,12 @@ public final class LookupOperator implements StatelessOperator {
     keyColumns = component.on().stream().mapToInt(input::requireIndex).toArray();
     Arrays.stream(keyColumns).forEach(keyColumnSet::set);
     Schema schema = component.table().schema();
+    millisecondKeys =
+        component.on().stream()
+            .filter(
+                name -> schema.getField(schema.requireIndex(name)).type() == FieldType.TIMESTAMP)
+            .mapToInt(component.on()::indexOf)
+            .toArray();
     index = new LookupIndex(component.table(), component.on());
     for (int column = 0; column < schema.size(); column++) {
       if (!component.on().contains(schema.getField(column).name())) {
@@ -52,7 +63,11 @@ public final class LookupOperator implements StatelessOperator {
 
   @Override
   public Result apply(int input, Rows rows, ErrorSink errors) {
-    Matches matches = new Matches(rows.project(keyColumns));
+    Rows keys = rows.project(keyColumns);
+    for (int key : millisecondKeys) {
+      keys = keys.roundToMillis(key);
+    }
+    Matches matches = new Matches(keys);
     Rows output = rows;
     for (TableColumn column : valueColumns) {
       output =

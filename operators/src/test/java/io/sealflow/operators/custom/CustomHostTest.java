@@ -380,7 +380,10 @@ public class CustomHostTest {
   @ParameterizedTest
   @ValueSource(longs = {Long.MIN_VALUE + 1, -1500, (1L << 44) - 1500, Long.MAX_VALUE - 10_000})
   void expiryIsExactAtAnyTime(long start) {
-    ComponentHarness harness = createHarness(Sessions.class, PREFIX_PATH);
+    ComponentHarness harness =
+        ComponentHarness.create(
+            Fixtures.loadComponent(formatDefinition(Sessions.class, PREFIX_PATH), "ms"),
+            OperatorOptions.DEFAULT);
     for (long offset : new long[] {0, 999, 1499, 2498, 3498, 4497}) {
       harness.sendRecord("events", Map.of("key", 1, "time", start + offset)).restartComponent();
     }
@@ -442,10 +445,13 @@ public class CustomHostTest {
   }
 
   private static ComponentHarness createHarness(Class<?> type, String rest) {
-    return Fixtures.createHarness(
-        """
+    return Fixtures.createHarness(formatDefinition(type, rest));
+  }
+
+  private static String formatDefinition(Class<?> type, String rest) {
+    return """
         {type: custom, class: %s, inputs: {events: events},
         outputs: {out: {key: {type: int64, optional: true}, time: timestamp, value: {type: int64, min: 0}}}, %s}"""
-            .formatted(type.getName(), rest));
+        .formatted(type.getName(), rest);
   }
 }

@@ -103,7 +103,11 @@ public final class ChangeAnalyzer {
     this.resetNames = resetNames;
     Map<Object, Integer> definitionIds = new HashMap<>();
     before = PlannedVersion.read(running.bundle(), definitionIds);
-    after = PlannedVersion.read(bundle, definitionIds);
+    after =
+        PlannedVersion.read(
+            DeployedPrecisions.inheritPrecisions(
+                running.bundle(), before.plan().topology().sources(), bundle),
+            definitionIds);
     runningGraph = before.plan().graph().startAfter(running.lastEventTimes());
     runningRanges = StoredRanges.readRanges(before, running.isReplacement());
     details = new ChangeDetails(before, after);

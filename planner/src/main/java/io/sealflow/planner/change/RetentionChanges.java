@@ -1,9 +1,6 @@
 package io.sealflow.planner.change;
 
-import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Sink;
-import io.sealflow.model.load.CustomClassResolver;
-import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
@@ -20,7 +17,7 @@ public final class RetentionChanges {
         && getSinkNames(first).equals(getSinkNames(second))
         && PlannerOptions.parse(first.options()).equals(PlannerOptions.parse(second.options()))
         && Arrays.deepEquals(first.jars().toArray(), second.jars().toArray())
-        && parseDocument(first).getTableNames().stream()
+        && StoredPlans.parseDocument(first).getTableNames().stream()
             .allMatch(name -> Arrays.equals(first.tables().get(name), second.tables().get(name)));
   }
 
@@ -41,11 +38,6 @@ public final class RetentionChanges {
   }
 
   private static Object describeDefinitions(Bundle bundle) {
-    return parseDocument(bundle).withValue(List.of("sinks"), null).describeContents();
-  }
-
-  private static PipelineDocument parseDocument(Bundle bundle) {
-    return PipelineDocument.parse(
-        StoredPlans.getFiles(bundle, RuleVersion.CURRENT), CustomClassResolver.NONE);
+    return StoredPlans.parseDocument(bundle).withValue(List.of("sinks"), null).describeContents();
   }
 }

@@ -147,6 +147,7 @@ public final class RuleCorrections {
                             input.handling(),
                             input.waitTerms(),
                             input.progressTerms(),
+                            input.tieFields(),
                             input.tieRank()))
                 .toList()));
   }

@@ -279,11 +279,13 @@ final class StateComparison {
     }
     if ((nextInput.handling() == Handling.SORT || next.component() instanceof Component.Top)
         && input.handling() != Handling.IMMEDIATE
-        && !findTieFields(next, input, nextInput).equals(findTieFields(next, nextInput, input))) {
+        && !findTieFields(next, oldInput.schema(), input, nextInput)
+            .equals(findTieFields(next, newInput.schema(), nextInput, input))) {
       addInputChange(
           "the order of the fields that break its ties changes from %s to %s"
               .formatted(
-                  findTieFields(next, input, nextInput), findTieFields(next, nextInput, input)));
+                  findTieFields(next, oldInput.schema(), input, nextInput),
+                  findTieFields(next, newInput.schema(), nextInput, input)));
     }
     // A fold collects rows before it applies them.
     boolean storesRows =
@@ -309,9 +311,11 @@ final class StateComparison {
    * Returns, in the order of {@code input}, the fields that break ties within a partition of both
    * inputs.
    */
-  private static List<String> findTieFields(Task task, Task.Input input, Task.Input other) {
-    return input.fields().stream()
-        .filter(field -> other.fields().contains(field) && !task.gate().contains(field))
+  private static List<String> findTieFields(
+      Task task, Schema schema, Task.Input input, Task.Input other) {
+    return schema.getNames().stream()
+        .filter(input.getShippedFields()::contains)
+        .filter(field -> other.getShippedFields().contains(field) && !task.gate().contains(field))
         .filter(field -> task.orderBy().stream().noneMatch(key -> key.field().equals(field)))
         .toList();
   }

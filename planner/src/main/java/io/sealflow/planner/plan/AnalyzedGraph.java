@@ -3,6 +3,7 @@ package io.sealflow.planner.plan;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.analyzer.TieBreakers;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
@@ -35,11 +36,13 @@ final class AnalyzedGraph {
   private final Map<String, AddedFilter> addedFilters = new LinkedHashMap<>();
   private final Map<Port, String> shippedStreams = new HashMap<>();
   private final StreamGraph streams;
+  private final TieBreakers tieBreakers;
 
   private record Port(String component, String input) {}
 
   AnalyzedGraph(Analysis analysis, List<WindowStart> windowStarts, RecordVersions recordVersions) {
     this.analysis = analysis;
+    tieBreakers = new TieBreakers(analysis);
     for (ComponentAnalysis component : analysis.components().values()) {
       if (Operators.isStateless(component.component())
           && component.coordination() == Coordination.NONE) {
@@ -131,5 +134,9 @@ final class AnalyzedGraph {
       component.getInputs().forEach(input -> breakCycles(input.stream(), visited, path));
       path.remove(stream);
     }
+  }
+
+  TieBreakers getTieBreakers() {
+    return tieBreakers;
   }
 }

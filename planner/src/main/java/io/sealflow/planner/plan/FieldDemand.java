@@ -40,7 +40,7 @@ final class FieldDemand {
             tasks.stream()
                 .flatMap(task -> task.inputs().stream())
                 .filter(input -> graph.getUnfilteredStream(input.stream()).equals(stream))
-                .flatMap(input -> input.fields().stream())
+                .flatMap(input -> input.getShippedFields().stream())
                 .filter(field -> !field.equals(RecordVersions.FIELD.name()))
                 .toList();
     return new FieldDemand(graph.getStreams(), getInputFields).findFields(origin);

@@ -1,6 +1,7 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.plan.OperatorCatalog;
+import io.sealflow.plan.StoredPlans;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -62,7 +63,9 @@ public record PlannerOptions(
       if (name.startsWith(STAGE_SHARDS_PREFIX)) {
         stageShardCounts.put(
             name.substring(STAGE_SHARDS_PREFIX.length()), parseShardCount(options, name));
-      } else if (!NAMES.contains(name) && !name.startsWith(OperatorCatalog.READS_PREFIX)) {
+      } else if (!NAMES.contains(name)
+          && !name.equals(StoredPlans.MILLISECOND_NAMES)
+          && !name.startsWith(OperatorCatalog.READS_PREFIX)) {
         throw new IllegalArgumentException(
             "unknown planner option '" + name + "'; the options are " + NAMES);
       }

@@ -86,7 +86,7 @@ final class ShufflePlanner {
   private Shuffle.Records createRecords(List<Port> ports) {
     String stream = getInput(ports.getFirst()).stream();
     Set<String> fields = new HashSet<>();
-    ports.forEach(port -> fields.addAll(getInput(port).fields()));
+    ports.forEach(port -> fields.addAll(getInput(port).getShippedFields()));
     return new Shuffle.Records(
         stream,
         RecordVersions.appendFieldName(graph.getStreams().getSchema(stream).getNames()).stream()

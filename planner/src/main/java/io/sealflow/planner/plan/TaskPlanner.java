@@ -170,6 +170,11 @@ final class TaskPlanner {
         handling,
         waitTerms,
         isVersioned(index) ? RecordVersions.appendFieldName(orderedFields) : orderedFields,
+        handling == Handling.SORT
+            ? graph.getTieBreakers().findFields(analysis, input).stream()
+                .filter(field -> !fields.contains(field))
+                .toList()
+            : List.of(),
         analysis.tieOrder().indexOf(input.name()),
         isOutputHeld(handling),
         getProgressTerms(index));

@@ -76,6 +76,12 @@ public final class SourceEvolution {
 
   private static void checkField(Source source, Field previous, Field field) {
     String subject = "its field '" + field.name() + "' ";
+    if (field.type() != previous.type()
+        && field.type().isTimestamp()
+        && previous.type().isTimestamp()) {
+      throw createError(
+          source, subject + "changes its precision; remove 'precision' to keep the deployed one");
+    }
     if (field.type() != previous.type()) {
       throw createError(
           source, subject + "changes from " + previous.type() + " to " + field.type());

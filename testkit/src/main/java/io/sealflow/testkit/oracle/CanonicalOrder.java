@@ -5,11 +5,10 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The order in which a sealed component applies its records. */
@@ -20,6 +19,9 @@ final class CanonicalOrder {
   static int compareValues(@Nullable Object left, @Nullable Object right) {
     if (left == null || right == null) {
       return Boolean.compare(left != null, right != null);
+    }
+    if (left instanceof Instant || right instanceof Instant) {
+      return Times.convertToInstant(left).compareTo(Times.convertToInstant(right));
     }
     return switch (left) {
       case Long number -> number.compareTo((Long) right);
@@ -34,59 +36,50 @@ final class CanonicalOrder {
   }
 
   /**
-   * Orders by {@code orderBy}, then the input's index in {@code tieOrder}, then the fields in
-   * schema order for which {@code isFieldUsed} holds.
+   * Orders by {@code orderBy} at the inputs' coarsest precision, then by the input's index in
+   * {@code tieOrder}, then by {@code orderBy} exactly, then by all fields in schema order.
    */
   static Comparator<InputRecord> createComparator(
-      Signature signature,
-      List<SortKey> orderBy,
-      List<String> tieOrder,
-      BiPredicate<Integer, String> isFieldUsed) {
-    List<int[]> keyIndexes = new ArrayList<>();
-    List<int[]> usedIndexes = new ArrayList<>();
-    for (Signature.Input input : signature.inputs()) {
-      int position = keyIndexes.size();
-      Schema schema = input.schema();
-      keyIndexes.add(orderBy.stream().map(SortKey::field).mapToInt(schema::indexOf).toArray());
-      usedIndexes.add(
-          schema.getNames().stream()
-              .filter(name -> isFieldUsed.test(position, name))
-              .mapToInt(schema::indexOf)
-              .toArray());
-    }
+      Signature signature, List<SortKey> orderBy, List<String> tieOrder) {
     int[] ranks =
         signature.inputs().stream()
             .map(Signature.Input::name)
             .mapToInt(tieOrder::indexOf)
             .toArray();
-    return (left, right) -> {
-      for (int key = 0; key < orderBy.size(); key++) {
-        int order =
-            compareValues(
-                getKeyValue(left, keyIndexes.get(left.input())[key]),
-                getKeyValue(right, keyIndexes.get(right.input())[key]));
-        if (order != 0) {
-          return orderBy.get(key).descending() ? -order : order;
-        }
-      }
-      return left.input() != right.input()
-          ? Integer.compare(ranks[left.input()], ranks[right.input()])
-          : compareFields(left.values(), right.values(), usedIndexes.get(left.input()));
-    };
+    return createKeyComparator(signature.getInputSchemas(), orderBy, false)
+        .thenComparingInt(record -> ranks[record.input()])
+        .thenComparing(createKeyComparator(signature.getInputSchemas(), orderBy, true))
+        .thenComparing(record -> record.values().toList(), CanonicalOrder::compareFields);
+  }
+
+  private static Comparator<InputRecord> createKeyComparator(
+      List<Schema> schemas, List<SortKey> orderBy, boolean isExact) {
+    Comparator<InputRecord> order = (_, _) -> 0;
+    for (SortKey key : orderBy) {
+      int[] indexes = schemas.stream().mapToInt(schema -> schema.indexOf(key.field())).toArray();
+      boolean isRounded = !isExact && Times.isComparedInMillis(schemas, key.field());
+      Comparator<InputRecord> ascending =
+          (left, right) ->
+              compareValues(
+                  getKeyValue(left, indexes, isRounded), getKeyValue(right, indexes, isRounded));
+      order = order.thenComparing(key.descending() ? ascending.reversed() : ascending);
+    }
+    return order;
   }
 
   /** A reader may lack the default sort key, which only the writers must have. */
-  private static @Nullable Object getKeyValue(InputRecord record, int index) {
-    return index < 0 ? null : record.values().get(index);
+  private static @Nullable Object getKeyValue(
+      InputRecord record, int[] indexes, boolean isRounded) {
+    int index = indexes[record.input()];
+    Object value = index < 0 ? null : record.values().get(index);
+    return isRounded ? Times.roundDown(value) : value;
   }
 
-  private static int compareFields(Tuple left, Tuple right, int[] indexes) {
-    for (int index : indexes) {
-      int order = compareValues(left.get(index), right.get(index));
-      if (order != 0) {
-        return order;
-      }
+  private static int compareFields(List<@Nullable Object> left, List<@Nullable Object> right) {
+    int order = 0;
+    for (int index = 0; order == 0 && index < left.size(); index++) {
+      order = compareValues(left.get(index), right.get(index));
     }
-    return 0;
+    return order;
   }
 }

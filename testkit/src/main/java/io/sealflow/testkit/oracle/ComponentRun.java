@@ -52,10 +52,7 @@ final class ComponentRun implements Processor.Emitter {
     DocumentedOrder documented = new DocumentedOrder(placement.component(), times);
     Comparator<InputRecord> order =
         CanonicalOrder.createComparator(
-            signature,
-            documented.getSortKeys(placement.release()),
-            documented.getTieOrder(),
-            processor::isFieldUsed);
+            signature, documented.getSortKeys(placement.release()), documented.getTieOrder());
     for (List<Signature.Input> inputs : List.of(getAwaitedInputs(), signature.inputs())) {
       List<InputRecord> records = takeRecords(inputs);
       records.sort(order);

@@ -15,12 +15,11 @@ import io.sealflow.api.Output;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
+import io.sealflow.protocol.batch.Timestamps;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the handles and state that a custom component declares. */
@@ -28,7 +27,7 @@ final class CustomConfiguration implements Configuration {
   private final Component.Custom custom;
   private final List<Input> inputs = new ArrayList<>();
   private final List<CustomOutput> outputs = new ArrayList<>();
-  private final Set<InputField> resolvedFields = new HashSet<>();
+
   private int slotCount;
   private @Nullable Duration timeToLive;
 
@@ -46,16 +45,13 @@ final class CustomConfiguration implements Configuration {
 
     @Override
     public Schema getSchema() {
-      return custom.getInputs().get(position).schema();
+      return Timestamps.roundToMillis(custom.getInputs().get(position).schema());
     }
 
     @Override
     public InputField getField(String name) {
       int column = getSchema().requireIndex(name);
-      InputField field =
-          new InputField(name, getSchema().getField(column).type(), position, column);
-      resolvedFields.add(field);
-      return field;
+      return new InputField(name, getSchema().getField(column).type(), position, column);
     }
   }
 
@@ -71,11 +67,6 @@ final class CustomConfiguration implements Configuration {
 
   List<CustomOutput> getOutputs() {
     return outputs;
-  }
-
-  boolean isFieldResolved(int input, String name) {
-    return resolvedFields.stream()
-        .anyMatch(field -> field.input() == input && field.name().equals(name));
   }
 
   @Nullable Duration getTimeToLive() {

@@ -3,10 +3,13 @@ package io.sealflow.testkit.oracle;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Output;
 import io.sealflow.api.OutputField;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
+import io.sealflow.protocol.batch.Timestamps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +49,7 @@ final class CustomOutput implements Output {
 
   @Override
   public Schema getSchema() {
-    return declaration.schema();
+    return Timestamps.roundToMillis(declaration.schema());
   }
 
   @Override
@@ -57,7 +60,14 @@ final class CustomOutput implements Output {
 
   @Override
   public Output setLong(OutputField field, long value) {
-    return setValue(field, value);
+    Object preserved = preservedValues == null ? null : preservedValues.get(field.name());
+    return setValue(
+        field, Objects.equals(Times.roundDown(preserved), value) ? preserved : (Object) value);
+  }
+
+  @Override
+  public Output setMicros(OutputField field, long epochMicros) {
+    return setValue(field, Times.createFromMicros(epochMicros));
   }
 
   @Override
@@ -85,7 +95,7 @@ final class CustomOutput implements Output {
     Map<String, @Nullable Object> preserved =
         requireNonNull(preservedValues, () -> "no emitting path to '" + getName() + "'");
     List<@Nullable Object> values = new ArrayList<>();
-    for (Field field : getSchema().fields()) {
+    for (Field field : declaration.schema().fields()) {
       String name = field.name();
       Object value = (assignedValues.containsKey(name) ? assignedValues : preserved).get(name);
       if (preserved.containsKey(name) && !Objects.equals(value, preserved.get(name))) {
@@ -94,7 +104,10 @@ final class CustomOutput implements Output {
       if (value == null && !field.optional()) {
         throw new IllegalStateException("'" + name + "' is null but not optional");
       }
-      values.add(value);
+      if (value instanceof Instant && field.type() == FieldType.TIMESTAMP) {
+        throw new IllegalStateException("'" + name + "' cannot hold " + value);
+      }
+      values.add(value == null ? null : Times.checkRange(field.type(), value));
     }
     emittedRows.add(Tuple.copyOf(values));
     assignedValues.clear();

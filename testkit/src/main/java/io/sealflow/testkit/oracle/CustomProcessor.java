@@ -2,7 +2,6 @@ package io.sealflow.testkit.oracle;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
@@ -56,7 +55,7 @@ final class CustomProcessor implements Processor {
   public void processRecord(int input, Tuple row) {
     Signature.Input declaration = signature.inputs().get(input);
     Schema schema = declaration.schema();
-    Tuple key = row.project(Processor.findIndexes(schema, gate));
+    Tuple key = Times.createKeyReader(signature.getInputSchemas(), input, gate).apply(row);
     Long timeMillis = findTimeMillis(schema, row);
     if (timeMillis != null) {
       advanceTime(key, timeMillis);
@@ -95,22 +94,15 @@ final class CustomProcessor implements Processor {
     }
   }
 
-  @Override
-  public boolean isFieldUsed(int input, String field) {
-    String inputName = signature.inputs().get(input).name();
-    return gate.contains(field)
-        || configuration.isFieldResolved(input, field)
-        || findPaths(path -> path.from().equals(inputName) && path.emits() && !path.isFinal())
-            .anyMatch(path -> path.preserves().containsValue(field));
-  }
-
   /** Returns the value of the first {@code order_by} field, if that is a timestamp. */
   private @Nullable Long findTimeMillis(Schema schema, Tuple row) {
     if (signature.orderBy().isEmpty()) {
       return null;
     }
     int index = schema.requireIndex(signature.orderBy().getFirst().field());
-    return schema.getField(index).type() == FieldType.TIMESTAMP ? (Long) row.get(index) : null;
+    return schema.getField(index).type().isTimestamp()
+        ? (Long) Times.roundDown(row.get(index))
+        : null;
   }
 
   /** Fires the partition's timers before {@code timeMillis}, then discards it if it has expired. */

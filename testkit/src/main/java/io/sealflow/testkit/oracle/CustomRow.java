@@ -25,7 +25,12 @@ record CustomRow(@Nullable Input input, Tuple values) implements Row {
 
   @Override
   public long getLong(InputField field) {
-    return (Long) getValue(field);
+    return Times.getMillis(getValue(field));
+  }
+
+  @Override
+  public long getMicros(InputField field) {
+    return Times.getMicros(getValue(field));
   }
 
   @Override

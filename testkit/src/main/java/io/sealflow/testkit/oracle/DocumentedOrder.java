@@ -45,7 +45,8 @@ record DocumentedOrder(Component component, SealedTimes times) {
             Comparator.<String, Boolean>comparing(
                     name ->
                         derivations.stream().noneMatch(each -> variesWithinPartition(name, each)))
-                .thenComparingLong(name -> getWindowSizes(name, derivations).max().orElseThrow()))
+                .thenComparingLong(name -> getWindowSizes(name, derivations).max().orElseThrow())
+                .thenComparing(name -> Times.isComparedInMillis(signature.getInputSchemas(), name)))
         .limit(1)
         .map(name -> new SortKey(name, false))
         .toList();

@@ -7,12 +7,10 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ThresholdBounds;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** The built-ins {@code aggregate} and {@code threshold}. */
 final class GroupProcessor implements Processor {
@@ -43,7 +41,7 @@ final class GroupProcessor implements Processor {
   private final Emitter emitter;
   private final int[] key;
   private final List<Expression.Aggregate> aggregates;
-  private final Set<String> usedFields;
+
   private final Map<Tuple, Group> groups = new LinkedHashMap<>();
 
   private GroupProcessor(
@@ -71,8 +69,6 @@ final class GroupProcessor implements Processor {
             .flatMap(tree -> Expressions.getAggregates(tree).stream())
             .distinct()
             .toList();
-    usedFields = new HashSet<>(by);
-    expressions.forEach(tree -> usedFields.addAll(Expressions.getFieldNames(tree)));
   }
 
   static Processor createAggregate(Component.Aggregate aggregate, Emitter emitter) {
@@ -124,11 +120,6 @@ final class GroupProcessor implements Processor {
     if (trigger == Trigger.CLOSE) {
       groups.forEach((groupKey, group) -> emitter.runGuarded(groupKey, () -> emitAggregate(group)));
     }
-  }
-
-  @Override
-  public boolean isFieldUsed(int input, String field) {
-    return usedFields.contains(field);
   }
 
   private void emitAggregate(Group group) {

@@ -63,10 +63,12 @@ record Interpreter(
 
   private @Nullable Object evaluate(Expression expression) {
     return switch (expression) {
-      case Expression.Literal literal -> literal.value();
+      case Expression.Literal literal -> literal.getObject();
       case Expression.FieldReference reference -> row.get(reference.index());
       case Aggregate aggregate -> aggregates.apply(aggregate);
       case Expression.Condition condition -> evaluateCondition(condition);
+      case Expression.Arithmetic shift when shift.type() == FieldType.TIMESTAMP_MICROS ->
+          evaluateShift(shift);
       case Expression.Arithmetic arithmetic ->
           Numbers.applyOperator(
               arithmetic.operator(), evaluate(arithmetic.left()), evaluate(arithmetic.right()));
@@ -119,8 +121,8 @@ record Interpreter(
       return null;
     }
     int order =
-        left instanceof Number number
-            ? Numbers.compareNumbers(number, (Number) right)
+        left instanceof Number first && right instanceof Number second
+            ? Numbers.compareNumbers(first, second)
             : CanonicalOrder.compareValues(left, right);
     return switch (comparison.operator()) {
       case EQUAL -> order == 0;
@@ -151,8 +153,19 @@ record Interpreter(
     return null;
   }
 
+  private @Nullable Object evaluateShift(Expression.Arithmetic shift) {
+    Object time = evaluate(shift.left());
+    Object distance =
+        Numbers.applyOperator(
+            Expression.ArithmeticOperator.MULTIPLY, evaluateNarrow(shift.right()), 1000L);
+    Object micros =
+        Numbers.applyOperator(
+            shift.operator(), time == null ? null : (Object) Times.getMicros(time), distance);
+    return micros == null ? null : Times.createFromMicros((Long) micros);
+  }
+
   private @Nullable Object evaluateWindow(Expression.Window window) {
-    if (!(evaluateNarrow(window.operand()) instanceof Long time)) {
+    if (!(Times.roundDown(evaluateNarrow(window.operand())) instanceof Long time)) {
       return null;
     }
     StoredZone zone = window.zone();
@@ -181,7 +194,8 @@ record Interpreter(
       case STRING -> ValueText.formatValue(cast.operand().type(), value);
       case FLOAT64 -> (Object) (((Number) value).doubleValue() + 0.0);
       case BOOL -> (Object) ((Long) value != 0);
-      case INT64, TIMESTAMP, TIMESTAMP_MICROS -> (Object) Numbers.convertToLong(value);
+      case INT64, TIMESTAMP, TIMESTAMP_MICROS ->
+          Times.checkRange(cast.type(), Numbers.convertToLong(value));
     };
   }
 

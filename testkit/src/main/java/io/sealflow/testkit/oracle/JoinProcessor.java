@@ -4,13 +4,13 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.model.JoinInterval;
-import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** The four kinds of join, on records in the given order. */
 final class JoinProcessor implements Processor {
@@ -19,8 +19,8 @@ final class JoinProcessor implements Processor {
   private final Component.Join join;
   private final JoinKind kind;
   private final Emitter emitter;
-  private final int[] leftKey;
-  private final int[] rightKey;
+  private final UnaryOperator<Tuple> leftKey;
+  private final UnaryOperator<Tuple> rightKey;
   private final int[] rightValues;
   private final Map<Tuple, List<Tuple>> leftRows = new HashMap<>();
   private final Map<Tuple, List<Tuple>> rightRows = new HashMap<>();
@@ -30,17 +30,17 @@ final class JoinProcessor implements Processor {
     this.join = join;
     kind = join.kind();
     Schema rightSchema = join.getInputs().get(1).schema();
-    leftKey = Processor.findIndexes(join.getInputs().get(0).schema(), join.on());
-    rightKey = Processor.findIndexes(rightSchema, join.on());
+    leftKey = Times.createKeyReader(join.signature().getInputSchemas(), 0, join.on());
+    rightKey = Times.createKeyReader(join.signature().getInputSchemas(), 1, join.on());
     rightValues = Processor.findOtherIndexes(rightSchema, join.on());
   }
 
   @Override
   public void processRecord(int input, Tuple row) {
     if (input == 0) {
-      processLeft(row.project(leftKey), row);
+      processLeft(leftKey.apply(row), row);
     } else {
-      processRight(row.project(rightKey), row);
+      processRight(rightKey.apply(row), row);
     }
   }
 
@@ -91,7 +91,7 @@ final class JoinProcessor implements Processor {
     }
     int timeIndex = join.getInputs().get(input).schema().requireIndex(interval.getTimeField(input));
     long bucketMillis = INTERVALS_PER_BUCKET * (interval.toMillis() - interval.fromMillis()) + 1;
-    return Math.floorDiv((Long) Objects.requireNonNull(match.get(timeIndex)), bucketMillis);
+    return Math.floorDiv(match.getLong(timeIndex), bucketMillis);
   }
 
   private boolean isInInterval(Tuple left, Tuple right) {
@@ -99,14 +99,20 @@ final class JoinProcessor implements Processor {
     if (interval == null) {
       return true;
     }
-    if (!(left.get(join.getInputs().getFirst().schema().requireIndex(interval.leftField()))
-            instanceof Long leftTime)
-        || !(right.get(join.getInputs().getLast().schema().requireIndex(interval.rightField()))
-            instanceof Long rightTime)) {
+    List<Schema> schemas = join.signature().getInputSchemas();
+    int leftIndex = schemas.getFirst().requireIndex(interval.leftField());
+    int rightIndex = schemas.getLast().requireIndex(interval.rightField());
+    boolean isExact =
+        schemas.getFirst().getField(leftIndex).type()
+            == schemas.getLast().getField(rightIndex).type();
+    Object leftTime = isExact ? left.get(leftIndex) : Times.roundDown(left.get(leftIndex));
+    Object rightTime = isExact ? right.get(rightIndex) : Times.roundDown(right.get(rightIndex));
+    if (leftTime == null || rightTime == null) {
       return false;
     }
-    BigInteger distance = BigInteger.valueOf(rightTime).subtract(BigInteger.valueOf(leftTime));
-    return distance.compareTo(BigInteger.valueOf(interval.fromMillis())) >= 0
-        && distance.compareTo(BigInteger.valueOf(interval.toMillis())) <= 0;
+    Duration distance =
+        Duration.between(Times.convertToInstant(leftTime), Times.convertToInstant(rightTime));
+    return distance.compareTo(Duration.ofMillis(interval.fromMillis())) >= 0
+        && distance.compareTo(Duration.ofMillis(interval.toMillis())) <= 0;
   }
 }

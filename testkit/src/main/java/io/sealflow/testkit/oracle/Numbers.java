@@ -56,7 +56,7 @@ final class Numbers {
     return switch (value) {
       case Boolean flag -> flag ? 1 : 0;
       case Double number -> new BigDecimal(number).toBigInteger().longValueExact();
-      default -> (Long) value;
+      default -> Times.getMillis(value);
     };
   }
 

@@ -18,11 +18,6 @@ interface Processor {
   /** Closes every partition. */
   default void closePartitions() {}
 
-  /** Returns whether the component reads or copies {@code field} of {@code input}. */
-  default boolean isFieldUsed(int input, String field) {
-    return true;
-  }
-
   static int[] findIndexes(Schema schema, List<String> fields) {
     return fields.stream().mapToInt(schema::requireIndex).toArray();
   }

@@ -1,6 +1,7 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.analyzer.ComponentAnalysis;
+import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.Signature;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the processor of a component, and implements the simple built-ins. */
@@ -67,7 +69,16 @@ final class Processors {
         union.getInputs().stream()
             .map(input -> Processor.findIndexes(input.schema(), names))
             .toList();
-    return (input, row) -> emitter.emit(0, row.project(indexes.get(input)));
+    List<Field> fields = union.getOutputs().getFirst().schema().fields();
+    return (input, row) -> {
+      Tuple output = row.project(indexes.get(input));
+      for (int index = 0; index < fields.size(); index++) {
+        if (output.get(index) instanceof Long value) {
+          Times.checkRange(fields.get(index).type(), value);
+        }
+      }
+      emitter.emit(0, output);
+    };
   }
 
   private static Processor createLookup(Component.Lookup lookup, Schema schema, Emitter emitter) {
@@ -78,10 +89,10 @@ final class Processors {
       Tuple row = Tuple.copyOf(values);
       table.put(row.project(tableKey), row.project(tableValues));
     }
-    int[] key = Processor.findIndexes(schema, lookup.on());
+    UnaryOperator<Tuple> key =
+        Times.createKeyReader(List.of(schema, lookup.table().schema()), 0, lookup.on());
     Tuple nulls = Tuple.of(new Object[tableValues.length]);
-    return (_, row) ->
-        emitter.emit(0, row.concatenate(table.getOrDefault(row.project(key), nulls)));
+    return (_, row) -> emitter.emit(0, row.concatenate(table.getOrDefault(key.apply(row), nulls)));
   }
 
   private static Processor createFirstOfGroup(int[] key, Consumer<Tuple> action) {
@@ -96,7 +107,7 @@ final class Processors {
   private static Processor createTop(Component.Top top, int[] key, Emitter emitter) {
     Signature signature = top.signature();
     Comparator<InputRecord> order =
-        CanonicalOrder.createComparator(signature, signature.orderBy(), List.of(), (_, _) -> true);
+        CanonicalOrder.createComparator(signature, signature.orderBy(), List.of());
     Map<Tuple, List<InputRecord>> groups = new LinkedHashMap<>();
     return new Processor() {
       @Override

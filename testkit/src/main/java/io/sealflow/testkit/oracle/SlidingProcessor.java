@@ -70,14 +70,6 @@ final class SlidingProcessor implements Processor {
                     entry.getKey().key(), () -> emitWindow(entry.getKey(), entry.getValue())));
   }
 
-  @Override
-  public boolean isFieldUsed(int input, String field) {
-    return field.equals(sliding.timeField())
-        || component.by().contains(field)
-        || component.compute().stream()
-            .anyMatch(named -> Expressions.getFieldNames(named.expression()).contains(field));
-  }
-
   private void emitWindow(Window window, Group group) {
     Tuple result =
         window

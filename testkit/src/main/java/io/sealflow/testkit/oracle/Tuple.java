@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable record of boxed values: Long (int64, timestamp), Double, Boolean, String or null.
+ * An immutable record of boxed values: Long (int64, timestamp), Double, Boolean, String or null. A
+ * timestamp with a fraction of a millisecond is an Instant.
  */
 public final class Tuple {
   private final @Nullable Object[] values;
@@ -46,8 +47,9 @@ public final class Tuple {
     return values[index];
   }
 
+  /** Returns an int64, or a timestamp in milliseconds. */
   public long getLong(int index) {
-    return (Long) requireNonNull(values[index]);
+    return Times.getMillis(requireNonNull(values[index]));
   }
 
   /** Returns the values at {@code indexes}. */

@@ -1,7 +1,9 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.SendResult;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.seal.KeyRange;
@@ -190,7 +192,18 @@ final class ProducerInput {
   }
 
   private Event addEvent(long key, long time, long amount) {
-    Tuple values = Tuple.of(firstEventId + events.size(), time, key, amount);
+    long eventId = firstEventId + events.size();
+    // Half of the events have a fraction of a millisecond, which does not ascend with their ids.
+    long micros =
+        time * Timestamps.MICROS_PER_MILLI + Math.max(0, Math.floorMod(eventId * 773, 2000) - 1000);
+    Tuple values =
+        Tuple.of(
+            eventId,
+            source.equals(SimulatedPipeline.CAPTURES)
+                ? time
+                : Timestamps.toObject(FieldType.TIMESTAMP_MICROS, micros),
+            key,
+            amount);
     events.add(new Event(values, time < generatedMarks.getTime(key)));
     return events.getLast();
   }

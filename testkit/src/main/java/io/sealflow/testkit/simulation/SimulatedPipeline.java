@@ -99,7 +99,7 @@ record SimulatedPipeline(
   private static final String SOURCE =
       """
         %s:
-          fields: {event_id: int64, event_time: timestamp, key: int64, amount: int64}
+          fields: {event_id: {type: int64, unique: true}, event_time: {type: timestamp, precision: %s}, key: int64, amount: int64}
           derived:
             tick: window(event_time, '100ms')
             period: window(event_time, '500ms')
@@ -122,6 +122,7 @@ record SimulatedPipeline(
           order_by: [event_time, event_id]
           when: sum(amount) >= 60
           select: {crossing_event_id: event_id}
+        overdrafts: {type: threshold, input: events, by: [key, period], order_by: [tick], when: sum(amount) < 0}
         period_totals: {type: aggregate, input: totals, by: [period], compute: {sum: sum(total)}}
         shares: {type: map, input: events, select: {key: key, share: 100 / amount}}
         seen: {type: distinct, input: shares, by: [key, share]}
@@ -136,6 +137,7 @@ record SimulatedPipeline(
       """;
   private static final String JOIN_COMPONENTS =
       """
+        last_captures: {type: join, kind: latest, inputs: {left: events, right: captures}, on: [key]}
         unmatched:
           type: join
           kind: anti
@@ -235,8 +237,8 @@ record SimulatedPipeline(
 
   private static String createText(Variant variant) {
     return "pipeline: simulation\nsources:\n"
-        + SOURCE.formatted(EVENTS, INITIAL_PRODUCER_COUNT)
-        + (variant.hasSecondSource() ? SOURCE.formatted(CAPTURES, 1) : "")
+        + SOURCE.formatted(EVENTS, "us", INITIAL_PRODUCER_COUNT)
+        + (variant.hasSecondSource() ? SOURCE.formatted(CAPTURES, "ms", 1) : "")
         + BASE_COMPONENTS
         + (variant.hasAddedComponents() ? ADDED_COMPONENTS : "")
         + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
@@ -244,12 +246,12 @@ record SimulatedPipeline(
         + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
-        + "sinks: [events, totals, holds, period_totals, seen"
+        + "sinks: [events, totals, holds, overdrafts, period_totals, seen"
         + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
         + (variant.hasAddedComponents() ? ", added_totals" : "")
         + (variant.hasCycle() ? ", reached" : "")
         + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
-        + (variant.hasSecondSource() ? ", captures, unmatched" : "")
+        + (variant.hasSecondSource() ? ", captures, last_captures, unmatched" : "")
         + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");
   }
 

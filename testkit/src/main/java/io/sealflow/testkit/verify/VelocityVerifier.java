@@ -1,6 +1,7 @@
 package io.sealflow.testkit.verify;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.testkit.workload.CardEvent;
 import io.sealflow.testkit.workload.CardEventGenerator;
 import io.sealflow.testkit.workload.EventClock;
@@ -62,7 +63,8 @@ final class VelocityVerifier implements OutputVerifier {
   }
 
   @Override
-  public void addRows(String sink, Batch rows) {
+  public void addRows(String sink, Batch exactRows) {
+    Batch rows = Timestamps.roundToMillis(exactRows);
     Digest digest = actual.computeIfAbsent(sink, _ -> new Digest());
     long[] values = new long[rows.columns().size()];
     for (int row = 0; row < rows.rowCount(); row++) {

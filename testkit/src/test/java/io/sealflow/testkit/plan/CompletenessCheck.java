@@ -64,7 +64,8 @@ final class CompletenessCheck {
         || term.timeFields().stream()
             .anyMatch(
                 field ->
-                    !(row.get(schema.requireIndex(field.name())) instanceof Long value)
-                        || value < field.closing().apply(time));
+                    row.get(schema.requireIndex(field.name())) == null
+                        || row.getLong(schema.requireIndex(field.name()))
+                            < field.closing().apply(time));
   }
 }

@@ -1,5 +1,8 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.ArrayArena;
@@ -7,6 +10,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -146,7 +150,7 @@ public final class EngineBenchmark {
                     producer,
                     load.countSequences(producer, nanos - TICK_NANOS),
                     load.countSequences(producer, nanos)))
-        .map(events -> BatchCodec.encode(events.batch()))
+        .map(events -> encodeEvents(events.batch()))
         .toList();
   }
 
@@ -242,5 +246,18 @@ public final class EngineBenchmark {
         (double) nanosByActivity.values().stream().mapToLong(Long::longValue).sum() / eventCount,
         (double) shuffledBytes / eventCount,
         outputRowCount);
+  }
+
+  /** Encodes {@code events} as a producer does, with their timestamps in microseconds. */
+  static byte[] encodeEvents(Batch events) {
+    List<Field> fields =
+        events.columns().stream()
+            .map(
+                column ->
+                    Field.of(
+                        "",
+                        column.type().isTimestamp() ? FieldType.TIMESTAMP_MICROS : column.type()))
+            .toList();
+    return BatchCodec.encode(Timestamps.convertPrecisions(new Schema(fields), events));
   }
 }

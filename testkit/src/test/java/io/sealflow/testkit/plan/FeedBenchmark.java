@@ -3,7 +3,6 @@ package io.sealflow.testkit.plan;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.ArrayArena;
-import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -79,7 +78,9 @@ public final class FeedBenchmark {
         }
         long from = load.countSequences(producer, nanos);
         long to = load.countSequences(producer, nanos + BATCH_NANOS);
-        spans.getLast().add(BatchCodec.encode(load.generateEvents(producer, from, to).batch()));
+        spans
+            .getLast()
+            .add(EngineBenchmark.encodeEvents(load.generateEvents(producer, from, to).batch()));
         rowCount += (int) (to - from);
       }
     }

@@ -12,6 +12,7 @@ import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.InvalidComponentException;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
@@ -113,10 +114,19 @@ class RandomChangeTest {
             new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V2),
             List.of(),
             Map.of("shards", "2"));
+    Bundle current = createVersion(text, random).bundle;
+    // V4 orders tied records otherwise than V2, so the results before the switch would differ.
+    boolean hasOtherTies =
+        StoredPlans.read(current).stages().stream()
+            .flatMap(stage -> stage.tasks().stream())
+            .flatMap(task -> task.inputs().stream())
+            .anyMatch(input -> !input.tieFields().isEmpty());
+    Bundle upgraded = hasOtherTies ? Bundles.planBundle(current, RuleVersion.V3) : current;
     checkSeed(
         seed,
-        List.of(
-            new Version(text, Bundles.analyze(released), released), createVersion(text, random)),
+        Stream.of(released, upgraded)
+            .map(bundle -> new Version(text, Bundles.analyze(bundle), bundle))
+            .toList(),
         random);
   }
 

@@ -3,7 +3,6 @@ package io.sealflow.testkit.plan;
 import io.sealflow.analyzer.SealTerms;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -41,9 +40,7 @@ record RandomCustomComponents(Random random, StreamAnalysis first, StreamAnalysi
 
   private String createEscalation(List<String> fields, List<String> times) {
     List<String> gate =
-        fields.stream()
-            .filter(name -> getField(first, name).type() != FieldType.TIMESTAMP)
-            .toList();
+        fields.stream().filter(name -> !getField(first, name).type().isTimestamp()).toList();
     String time = random.nextBoolean() ? times.getFirst() : choose(times);
     List<String> preserved =
         Stream.concat(gate.stream(), times.stream().filter(_ -> random.nextInt(4) > 0)).toList();

@@ -234,12 +234,13 @@ final class RandomPipelines {
   }
 
   private String createMap(StreamAnalysis input, String number) {
-    String time = chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
+    String time = chooseField(input.schema(), field -> field.type().isTimestamp());
     String added =
         choose(
             List.of(
                 "100 / " + number,
                 "window(" + time + ", '30ms')",
+                "window(" + time + ", '1ms')",
                 time + " + 5",
                 time + " - 2 * 20",
                 "window(" + time + ", '70ms', '+05:30')",
@@ -314,7 +315,7 @@ final class RandomPipelines {
   private String chooseTime(StreamAnalysis input) {
     return input.schema().indexOf("ts") >= 0 && random.nextBoolean()
         ? "ts"
-        : chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
+        : chooseField(input.schema(), field -> field.type().isTimestamp());
   }
 
   private String createJoin(StreamAnalysis left, StreamAnalysis right) {
@@ -330,7 +331,7 @@ final class RandomPipelines {
 
   /** Replaces the time fields, so that a later wait has to derive them from an earlier one. */
   private String createWindowSelection(StreamAnalysis input) {
-    String time = chooseField(input.schema(), field -> field.type() == FieldType.TIMESTAMP);
+    String time = chooseField(input.schema(), field -> field.type().isTimestamp());
     return "map, select: {id: id, k: k, v: v, ts: %1$s, w10: \"window(%1$s, '%2$dms')\", w100: \"window(%1$s, '%3$dms')\"}"
         .formatted(time, choose(List.of(10, 20, 45)), choose(List.of(60, 100)));
   }

@@ -75,7 +75,9 @@ final class RandomSources {
         random.nextBoolean()
             ? MILLISECONDS
             : OTHER_TIME_FIELDS.get(random.nextInt(OTHER_TIME_FIELDS.size()));
-    return formatSource(name, seal, times, !seal.contains("k") && random.nextBoolean());
+    return formatSource(name, seal, times, !seal.contains("k") && random.nextBoolean())
+        .replace(
+            "timestamp", random.nextInt(3) == 0 ? "{type: timestamp, precision: ms}" : "timestamp");
   }
 
   /** Returns the entry of a source that sends only the window w100, and is sealed by it. */

@@ -1,7 +1,9 @@
 package io.sealflow.testkit.plan;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.engine.local.LocalPipeline;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -18,6 +20,9 @@ final class RandomWorkload {
 
   private static final int ROUND_MILLIS = 25;
   private static final int KEY_COUNT = 5;
+
+  /** Microseconds within a millisecond. */
+  private static final int[] FRACTIONS = {0, 0, 1, 500, 999};
 
   private final Source source;
   private final Random random;
@@ -93,7 +98,7 @@ final class RandomWorkload {
     long time = now + random.nextInt(-20, 30) * 2L;
     return switch (field.name()) {
       case "id" -> (long) random.nextInt(200);
-      case "ts" -> time;
+      case "ts" -> addMicros(field.type(), time);
       case "w10", "w70", "w100" ->
           time - Math.floorMod(time, Long.parseLong(field.name().substring(1)));
       case "k" -> (long) random.nextInt(keyCount);
@@ -102,6 +107,12 @@ final class RandomWorkload {
       case "s" -> "s" + random.nextInt(stringCount);
       default -> (Object) (random.nextInt(100) * Math.pow(10, random.nextInt(-9, 9)));
     };
+  }
+
+  private Object addMicros(FieldType type, long millis) {
+    return type == FieldType.TIMESTAMP
+        ? millis
+        : Timestamps.toObject(type, millis * 1000 + FRACTIONS[random.nextInt(FRACTIONS.length)]);
   }
 
   private boolean isSealed(Tuple event) {

@@ -1,0 +1,37 @@
+package io.sealflow.model;
+
+import io.sealflow.api.FieldType;
+import java.util.Set;
+
+/**
+ * Decides the precision of a timestamp that declares none: microseconds, unless it continues one
+ * that was deployed in milliseconds.
+ *
+ * @param millisecondNames sources and components whose default is milliseconds, and single fields
+ *     as {@code source.field}
+ */
+public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames) {
+  /** The entry of {@code millisecondNames} for all sources and components. */
+  public static final String ALL_NAMES = "*";
+
+  /** Returns the entry of {@code millisecondNames} for one field. */
+  public static String formatFieldName(String owner, String field) {
+    return owner + "." + field;
+  }
+
+  /** Returns the type of the timestamps that the source or component {@code owner} parses. */
+  public FieldType getType(String owner) {
+    return rules.isAtLeast(RuleVersion.V4)
+            && !millisecondNames.contains(ALL_NAMES)
+            && !millisecondNames.contains(owner)
+        ? FieldType.TIMESTAMP_MICROS
+        : FieldType.TIMESTAMP;
+  }
+
+  /** Returns the type of the timestamp {@code field} of the source or lookup {@code owner}. */
+  public FieldType getType(String owner, String field) {
+    return millisecondNames.contains(formatFieldName(owner, field))
+        ? FieldType.TIMESTAMP
+        : getType(owner);
+  }
+}
