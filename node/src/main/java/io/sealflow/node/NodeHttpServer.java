@@ -1,10 +1,7 @@
 package io.sealflow.node;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsExchange;
-import com.sun.net.httpserver.HttpsParameters;
-import com.sun.net.httpserver.HttpsServer;
+import io.sealflow.gateway.server.HttpExchange;
+import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.Principal;
@@ -14,105 +11,87 @@ import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /health} and {@code /metrics} on a node's HTTP port, always with mutual TLS. */
 final class NodeHttpServer {
   private record Response(int status, String text) {}
 
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final String HEALTH_PATH = "/health";
+  private static final String METRICS_PATH = "/metrics";
 
-  private final HttpsServer server;
   private final Executor loop;
   private final CredentialGuard guard;
+  private final NodeMetrics metrics;
+  private final BooleanSupplier isReady;
+  private final HttpServer.@Nullable Handler gateway;
 
-  private NodeHttpServer(HttpsServer server, Executor loop, CredentialGuard guard) {
-    this.guard = guard;
-    this.server = server;
-    this.loop = loop;
-  }
-
-  /** Starts serving. {@code metrics} and {@code isReady} are used on {@code loop}. */
-  static HttpsServer start(
-      ClusterFile cluster,
-      NodeSpec node,
-      Credential credential,
+  /**
+   * Uses {@code metrics} and {@code isReady} on {@code loop}.
+   *
+   * @param gateway serves all other paths; null unless the node has that role
+   */
+  NodeHttpServer(
       CredentialGuard guard,
       Executor loop,
       NodeMetrics metrics,
       BooleanSupplier isReady,
-      Consumer<InetSocketAddress> onHandshake)
-      throws IOException {
+      HttpServer.@Nullable Handler gateway) {
+    this.guard = guard;
+    this.loop = loop;
+    this.metrics = metrics;
+    this.isReady = isReady;
+    this.gateway = gateway;
+  }
+
+  HttpServer start(ClusterFile cluster, NodeSpec node, Credential credential) throws IOException {
     InetSocketAddress address = new InetSocketAddress(cluster.getListenHost(node), node.httpPort());
-    // Without it, the first response of each connection waits 40 ms for a delayed ACK.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    HttpsServer server;
     try {
-      server = HttpsServer.create(address, 0);
+      return new HttpServer(
+          address, credential.createJdkContext(guard::getServerChain), this::handleExchange);
     } catch (BindException exception) {
       throw new ClusterException(
           "cannot listen on " + address + ": " + exception.getMessage(), exception);
     }
-    server.setHttpsConfigurator(
-        createConfigurator(credential.createJdkContext(guard::getServerChain), onHandshake));
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    NodeHttpServer endpoints = new NodeHttpServer(server, loop, guard);
-    endpoints.addEndpoint(
-        "/health",
-        _ -> true,
-        () ->
-            isReady.getAsBoolean()
-                ? new Response(200, "ready\n")
-                : new Response(503, "the node has not joined the cluster\n"));
-    endpoints.addEndpoint(
-        "/metrics",
-        principal -> principal.hasRole(Principal.Role.CONSUMER),
-        () -> new Response(200, metrics.renderText()));
-    server.start();
-    return server;
   }
 
-  private static HttpsConfigurator createConfigurator(
-      SSLContext context, Consumer<InetSocketAddress> onHandshake) {
-    return new HttpsConfigurator(context) {
-      @Override
-      public void configure(HttpsParameters parameters) {
-        onHandshake.accept(parameters.getClientAddress());
-        SSLParameters tls = context.getDefaultSSLParameters();
-        tls.setProtocols(new String[] {"TLSv1.3"});
-        tls.setNeedClientAuth(true);
-        parameters.setSSLParameters(tls);
-      }
-    };
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    String path = exchange.getUri().getPath();
+    if (gateway != null && !path.startsWith(HEALTH_PATH) && !path.startsWith(METRICS_PATH)) {
+      gateway.handleExchange(exchange);
+    } else {
+      Response response = createResponse(exchange, path);
+      exchange.sendText(response.status, "text/plain; version=0.0.4; charset=utf-8", response.text);
+    }
   }
 
-  private void addEndpoint(String path, Predicate<Principal> isAllowed, Supplier<Response> query) {
-    server.createContext(
-        path,
-        exchange -> {
-          Principal principal = Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession());
-          String refusal = guard.findRefusal(exchange);
-          if (refusal != null) {
-            sendResponse(exchange, new Response(403, refusal + "\n"));
-          } else if (!isAllowed.test(principal)) {
-            sendResponse(exchange, new Response(403, principal + " may not read " + path + "\n"));
-          } else if (!exchange.getRequestMethod().equals("GET")) {
-            sendResponse(exchange, new Response(405, path + " accepts only GET\n"));
-          } else {
-            sendResponse(exchange, queryLoop(query));
-          }
-        });
+  private Response createResponse(HttpExchange exchange, String path) throws IOException {
+    Principal principal = Credential.getPrincipal(exchange.getSslSession());
+    String refusal = guard.findRefusal(exchange.getSslSession());
+    boolean isMetrics = path.startsWith(METRICS_PATH);
+    if (refusal != null) {
+      return new Response(403, refusal + "\n");
+    } else if (!isMetrics && !path.startsWith(HEALTH_PATH)) {
+      return new Response(404, "this node is no gateway\n");
+    } else if (isMetrics && !principal.hasRole(Principal.Role.CONSUMER)) {
+      return new Response(403, principal + " may not read " + METRICS_PATH + "\n");
+    } else if (!exchange.getMethod().equals("GET")) {
+      return new Response(405, path + " accepts only GET\n");
+    }
+    return queryLoop(() -> isMetrics ? new Response(200, metrics.renderText()) : getHealth());
+  }
+
+  private Response getHealth() {
+    return isReady.getAsBoolean()
+        ? new Response(200, "ready\n")
+        : new Response(503, "the node has not joined the cluster\n");
   }
 
   private Response queryLoop(Supplier<Response> query) {
@@ -123,14 +102,5 @@ final class NodeHttpServer {
             TimeUnit.MILLISECONDS)
         .exceptionally(failure -> new Response(500, failure + "\n"))
         .join();
-  }
-
-  private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
-    try (exchange) {
-      byte[] body = response.text().getBytes(StandardCharsets.UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      exchange.sendResponseHeaders(response.status(), body.length);
-      exchange.getResponseBody().write(body);
-    }
   }
 }

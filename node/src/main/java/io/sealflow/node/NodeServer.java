@@ -5,7 +5,6 @@ import io.sealflow.controller.ratis.RatisConsensus;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.store.ReplayedMetadata;
 import io.sealflow.engine.PipelineCompiler;
-import io.sealflow.gateway.http.ConnectionTimes;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
 import io.sealflow.migration.ReleasedBundles;
@@ -159,26 +158,16 @@ public final class NodeServer {
   }
 
   private void startHttpServer(Credential credential, CredentialGuard guard) throws IOException {
-    ConnectionTimes connections = new ConnectionTimes();
-    var httpServer =
-        NodeHttpServer.start(
-            cluster,
-            node,
-            credential,
-            guard,
-            loop,
-            metrics,
-            this::isReady,
-            connections::recordWrite);
-    if (node.roles().contains(NodeRole.GATEWAY)) {
-      httpServer.createContext(
-          "/",
-          new GatewayHandler(
-              () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
-              bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
-              guard::findRefusal,
-              connections));
-    }
+    GatewayHandler gateway =
+        node.roles().contains(NodeRole.GATEWAY)
+            ? new GatewayHandler(
+                () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
+                bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
+                guard::findRefusal)
+            : null;
+    var _ =
+        new NodeHttpServer(guard, loop, metrics, this::isReady, gateway)
+            .start(cluster, node, credential);
   }
 
   private CompiledPipeline compilePipeline(Bundle bundle) {

@@ -3,7 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpsServer;
+import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.protocol.env.NodeRole;
@@ -36,7 +36,7 @@ class NodeHttpServerTest {
   @TempDir Path directory;
   private final AtomicBoolean isReady = new AtomicBoolean();
   private ClusterFile cluster;
-  private HttpsServer server;
+  private HttpServer server;
 
   @BeforeEach
   void startServer() throws IOException {
@@ -52,20 +52,18 @@ class NodeHttpServerTest {
         });
     Credential credential = Credential.read(cluster.getCredentialFile("node"));
     server =
-        NodeHttpServer.start(
-            cluster,
-            node,
-            credential,
-            new CredentialGuard(cluster, credential, directory),
-            Runnable::run,
-            metrics,
-            isReady::get,
-            _ -> {});
+        new NodeHttpServer(
+                new CredentialGuard(cluster, credential, directory),
+                Runnable::run,
+                metrics,
+                isReady::get,
+                null)
+            .start(cluster, node, credential);
   }
 
   @AfterEach
   void stopServer() {
-    server.stop(0);
+    server.close();
   }
 
   @Test
@@ -115,7 +113,7 @@ class NodeHttpServerTest {
   }
 
   private HttpResponse<String> sendGet(SSLContext context, String path) throws Exception {
-    URI uri = URI.create("https://127.0.0.1:" + server.getAddress().getPort() + path);
+    URI uri = URI.create("https://127.0.0.1:" + server.getPort() + path);
     try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
       return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     }

@@ -1,10 +1,9 @@
 package io.sealflow.gateway.http;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpsExchange;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.gateway.server.HttpExchange;
+import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.transport.Credential;
 import java.io.IOException;
@@ -18,10 +17,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /** Routes the requests of the HTTP API and of the status page. */
-public final class GatewayHandler implements HttpHandler {
+public final class GatewayHandler implements HttpServer.Handler {
   /** For writes and for reads. With the memory pools, this bounds the gateway's memory. */
   private static final int MAX_ACTIVE_REQUESTS = 64;
 
@@ -46,8 +46,7 @@ public final class GatewayHandler implements HttpHandler {
 
   private final Supplier<SealflowClient> connector;
   private final Function<Bundle, Analysis> analyzer;
-  private final Function<HttpExchange, @Nullable String> refusalFinder;
-  private final ConnectionTimes connections;
+  private final Function<SSLSession, @Nullable String> refusalFinder;
 
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
@@ -81,23 +80,18 @@ public final class GatewayHandler implements HttpHandler {
   public GatewayHandler(
       Supplier<SealflowClient> connector,
       Function<Bundle, Analysis> analyzer,
-      Function<HttpExchange, @Nullable String> refusalFinder,
-      ConnectionTimes connections) {
-    this.connections = connections;
+      Function<SSLSession, @Nullable String> refusalFinder) {
     this.refusalFinder = refusalFinder;
     this.connector = connector;
     this.analyzer = analyzer;
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
+  public void handleExchange(HttpExchange exchange) throws IOException {
+    SSLSession session = exchange.getSslSession();
     Request request =
-        new Request(
-            exchange,
-            Credential.getPrincipal(((HttpsExchange) exchange).getSSLSession()),
-            () -> refusalFinder.apply(exchange),
-            connections.getMinSendNanos(exchange.getRemoteAddress()));
-    Semaphore permits = exchange.getRequestMethod().equals("GET") ? readPermits : writePermits;
+        new Request(exchange, Credential.getPrincipal(session), () -> refusalFinder.apply(session));
+    Semaphore permits = exchange.getMethod().equals("GET") ? readPermits : writePermits;
     try {
       try {
         request.checkCredential();
@@ -105,8 +99,7 @@ public final class GatewayHandler implements HttpHandler {
         request.receiveBody(uploadMemory);
         request.acquirePermit(permits);
         request.checkCredential();
-        dispatchRequest(
-            request, exchange.getRequestMethod(), exchange.getRequestURI().getRawPath());
+        dispatchRequest(request, exchange.getMethod(), exchange.getUri().getRawPath());
       } catch (IOException | InterruptedException | RuntimeException exception) {
         HttpFailure failure = HttpFailure.fromException(exception);
         request.sendJson(
@@ -117,7 +110,7 @@ public final class GatewayHandler implements HttpHandler {
       } finally {
         request.releasePermit();
       }
-      connections.recordWrite(exchange.getRemoteAddress());
+
       request.writeResponse();
     } finally {
       request.releaseMemory();
@@ -126,7 +119,7 @@ public final class GatewayHandler implements HttpHandler {
 
   /** A browser presents its client certificate also for requests that other sites trigger. */
   private static void refuseCrossSiteRequest(HttpExchange exchange) {
-    String site = exchange.getRequestHeaders().getFirst("Sec-Fetch-Site");
+    String site = exchange.getHeader("Sec-Fetch-Site");
     if (site != null && !site.equals("none") && !site.equals("same-origin")) {
       throw new HttpFailure(403, "PERMISSION_DENIED", "pages of other sites may not call this API");
     }

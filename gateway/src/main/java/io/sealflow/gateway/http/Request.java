@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.sun.net.httpserver.HttpExchange;
+import io.sealflow.gateway.server.HttpExchange;
 import io.sealflow.protocol.wire.Principal;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -31,9 +31,6 @@ final class Request {
   static final int MAX_BODY_BYTES = 16 << 20;
   static final int CHUNK_BYTES = 64 << 10;
 
-  private static final int INITIAL_BODY_BYTES = 1 << 10;
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -44,7 +41,7 @@ final class Request {
   private final HttpExchange exchange;
   private final Principal principal;
   private final Supplier<@Nullable String> refusalFinder;
-  private final long minSendNanos;
+
   private long arrivalNanos = System.nanoTime();
   private final Map<String, String> parameters = new HashMap<>();
   private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
@@ -52,22 +49,24 @@ final class Request {
   private byte[] requestBody = {};
   private int bodyLength;
   private int responseStatus;
+  private String responseType = "";
   private byte[] responseBody = {};
 
-  Request(
-      HttpExchange exchange,
-      Principal principal,
-      Supplier<@Nullable String> refusalFinder,
-      long minSendNanos) {
-    this.minSendNanos = minSendNanos;
+  Request(HttpExchange exchange, Principal principal, Supplier<@Nullable String> refusalFinder) {
     this.refusalFinder = refusalFinder;
     this.exchange = exchange;
     this.principal = principal;
+    // The transfers of a refused credential end at their deadline, even if they advance.
+    exchange.setTransferPolicy(() -> refusalFinder.get() == null, this::mayAbortResponse);
   }
 
   /** Returns whether the client has certainly sent this request after the time {@code nanos}. */
   boolean isSentAfter(long nanos) {
-    return minSendNanos - nanos >= 0;
+    return exchange.getMinSendNanos() - nanos >= 0;
+  }
+
+  boolean isClientConnected() {
+    return exchange.isClientConnected();
   }
 
   /** Returns the time since the body arrived. */
@@ -97,7 +96,7 @@ final class Request {
 
   /** Refuses other parameters, because a misspelled one would silently change the meaning. */
   void parseParameters(List<String> knownNames) {
-    String query = exchange.getRequestURI().getRawQuery();
+    String query = exchange.getUri().getRawQuery();
     for (String pair : query == null || query.isEmpty() ? new String[0] : query.split("&", -1)) {
       String[] parts = pair.split("=", 2);
       if (!knownNames.contains(parts[0])) {
@@ -170,8 +169,8 @@ final class Request {
 
   /** Reads the body, up to one byte beyond the limit. Its first chunk needs no {@code memory}. */
   void receiveBody(MemoryPool memory) throws IOException {
-    if (!readBody(INITIAL_BODY_BYTES) && !readBody(CHUNK_BYTES)) {
-      String declared = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (!readBody(CHUNK_BYTES)) {
+      String declared = exchange.getHeader("Content-Length");
       int capacity =
           1
               + Math.clamp(
@@ -180,6 +179,8 @@ final class Request {
                   MAX_BODY_BYTES);
       reserveMemory(memory, capacity);
       checkCredential();
+      requestBody = Arrays.copyOf(requestBody, capacity);
+      exchange.restartDeadline();
       readBody(capacity);
     }
     arrivalNanos = System.nanoTime();
@@ -210,7 +211,7 @@ final class Request {
   }
 
   void setHeader(String name, String value) {
-    exchange.getResponseHeaders().set(name, value);
+    exchange.setResponseHeader(name, value);
   }
 
   void sendJson(int status, Object body) throws IOException {
@@ -223,11 +224,10 @@ final class Request {
   /** Sets the response, which is written after the endpoint has returned. */
   void sendBytes(int status, String contentType, byte[] body) {
     // The answer to a write tells its effect, also after a revocation.
-    if (status == 200 && exchange.getRequestMethod().equals("GET")) {
+    if (status == 200 && exchange.getMethod().equals("GET")) {
       checkCredential();
     }
-    setHeader("Content-Type", contentType);
-    setHeader("X-Content-Type-Options", "nosniff");
+    responseType = contentType;
     responseStatus = status;
     responseBody = body;
   }
@@ -235,52 +235,28 @@ final class Request {
   void writeResponse() throws IOException {
     requestBody = new byte[0];
     reservations.forEach(reservation -> reservation.shrinkTo(responseBody.length));
-    try (var deadline = new TransferDeadline(IDLE_TIMEOUT)) {
-      // Closing a connection with unread input resets it, and the client would lose the response.
-      byte[] unread = new byte[INITIAL_BODY_BYTES];
-      while (exchange.getRequestBody().read(unread) >= 0) {
-        recordProgress(deadline);
-      }
-    }
-    // The socket's buffer hides a slow reader's progress for minutes, so time alone proves no
-    // stall.
-    try (var deadline = new TransferDeadline(IDLE_TIMEOUT, this::mayAbortResponse);
-        exchange) {
-      int length = responseBody.length;
-      exchange.sendResponseHeaders(responseStatus, length == 0 ? -1 : length);
-      for (int offset = 0; offset < length; offset += CHUNK_BYTES) {
-        exchange
-            .getResponseBody()
-            .write(responseBody, offset, Math.min(CHUNK_BYTES, length - offset));
-        recordProgress(deadline);
-      }
-    }
+    exchange.sendResponse(responseStatus, responseType, responseBody);
   }
 
+  /** A socket's buffer hides a slow reader's progress for minutes, so time alone shows no stall. */
   private boolean mayAbortResponse() {
-    return refusalFinder.get() != null || delaysOthers(IDLE_TIMEOUT);
+    return refusalFinder.get() != null || delaysOthers(HttpExchange.TRANSFER_TIMEOUT);
   }
 
-  /** Reads up to {@code capacity} bytes in all, and returns whether the body has ended. */
-  private boolean readBody(int capacity) throws IOException {
-    requestBody = Arrays.copyOf(requestBody, capacity);
-    try (var deadline = new TransferDeadline(IDLE_TIMEOUT)) {
-      while (bodyLength < capacity) {
-        int count = exchange.getRequestBody().read(requestBody, bodyLength, capacity - bodyLength);
-        if (count < 0) {
-          return true;
-        }
-        bodyLength += count;
-        recordProgress(deadline);
+  /** Reads until there are {@code minLength} bytes, and returns whether the body ends before. */
+  private boolean readBody(int minLength) throws IOException {
+    while (bodyLength < minLength) {
+      byte[] part = exchange.readBodyPart();
+      if (part == null) {
+        return true;
       }
+      int count = Math.min(part.length, MAX_BODY_BYTES + 1 - bodyLength);
+      if (bodyLength + count > requestBody.length) {
+        requestBody = Arrays.copyOf(requestBody, 2 * bodyLength + count);
+      }
+      System.arraycopy(part, 0, requestBody, bodyLength, count);
+      bodyLength += count;
     }
     return false;
-  }
-
-  /** The transfers of a refused credential end at their deadline, even if they advance. */
-  private void recordProgress(TransferDeadline deadline) {
-    if (refusalFinder.get() == null) {
-      deadline.recordProgress();
-    }
   }
 }

@@ -133,6 +133,10 @@ final class SinkEndpoints {
       return outcome;
     }
 
+    private boolean hasWaitEnded() {
+      return System.nanoTime() - waitEndNanos > 0 || !request.isClientConnected();
+    }
+
     private boolean isFull(SinkCopier copier) {
       return copier.isAtLimit() || body.size() >= Request.MAX_BODY_BYTES;
     }
@@ -151,7 +155,7 @@ final class SinkEndpoints {
         boolean hasRecords = copier.getRecordCount() > 0;
         if (consumer.hasCaughtUp()) {
           outages.recordAnswer(options.sink());
-          if (hasRecords || elapsedNanos > wait.toNanos()) {
+          if (hasRecords || hasWaitEnded()) {
             return Outcome.COMPLETE;
           } else if (isProbe || memory.hasWaitingRequests()) {
             return Outcome.WAITING;

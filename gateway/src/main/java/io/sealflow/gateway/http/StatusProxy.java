@@ -1,9 +1,7 @@
 package io.sealflow.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
+import io.sealflow.gateway.server.HttpExchange;
+import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -54,26 +51,28 @@ public final class StatusProxy implements AutoCloseable {
             .sslContext(credential.createJdkContext())
             .version(HttpClient.Version.HTTP_1_1)
             .build();
-    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port), 0);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext(rootPath, this::forwardRequest);
-    server.start();
+    server =
+        new HttpServer(
+            new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port),
+            null,
+            this::forwardRequest);
   }
 
   public URI getUrl() {
-    return URI.create("http://" + LOOPBACK + ":" + server.getAddress().getPort() + rootPath);
+    return URI.create("http://" + LOOPBACK + ":" + server.getPort() + rootPath);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    server.close();
     client.shutdownNow();
   }
 
   private void forwardRequest(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath().substring(rootPath.length() - 1);
+    String fullPath = exchange.getUri().getPath();
+    String path = fullPath.startsWith(rootPath) ? fullPath.substring(rootPath.length() - 1) : "";
     if (!Set.of("/", "/report", "/v1/status").contains(path)) {
-      sendResponse(exchange, 404, "text/plain", "only the status page is forwarded");
+      exchange.sendText(404, "text/plain", "only the status page is forwarded");
       return;
     }
     String failure = "";
@@ -89,23 +88,12 @@ public final class StatusProxy implements AutoCloseable {
           throw new SSLPeerUnverifiedException(refusal);
         }
         String type = response.headers().firstValue("Content-Type").orElse("text/plain");
-        sendResponse(exchange, response.statusCode(), type, response.body());
+        exchange.sendText(response.statusCode(), type, response.body());
         return;
       } catch (IOException | InterruptedException exception) {
         failure = gateway + ": " + exception;
       }
     }
-    sendResponse(exchange, 502, "text/plain", "no gateway answers; " + failure);
-  }
-
-  private static void sendResponse(HttpExchange exchange, int status, String type, String text)
-      throws IOException {
-    try (exchange) {
-      byte[] body = text.getBytes(UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", type);
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
-    }
+    exchange.sendText(502, "text/plain", "no gateway answers; " + failure);
   }
 }

@@ -1,7 +1,5 @@
 package io.sealflow.node.security;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.Metrics;
@@ -22,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,11 +80,11 @@ public final class CredentialGuard {
     context.metrics().addCollector(samples -> collectMetrics(samples, network));
   }
 
-  /** Returns why the caller of {@code exchange} is refused, or null. For any thread. */
-  public @Nullable String findRefusal(HttpExchange exchange) {
+  /** Returns why the peer of {@code session} is refused, or null. For any thread. */
+  public @Nullable String findRefusal(SSLSession session) {
     try {
       return CredentialPolicy.of(credential, revocations)
-          .findRefusal(Credential.getPeerChain(((HttpsExchange) exchange).getSSLSession()));
+          .findRefusal(Credential.getPeerChain(session));
     } catch (SSLPeerUnverifiedException exception) {
       return "the request has no credential";
     }

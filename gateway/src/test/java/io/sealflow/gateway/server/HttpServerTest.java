@@ -1,0 +1,157 @@
+package io.sealflow.gateway.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpServerTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 256 << 10, (5 << 20) + 1})
+  void transfersBodiesWithALengthOrInChunks(int size) throws Exception {
+    byte[] body = new byte[size];
+    new Random(size).nextBytes(body);
+    try (HttpServer server = startServer(HttpServerTest::echoBody);
+        HttpClient client = HttpClient.newHttpClient()) {
+      for (var publisher :
+          List.of(
+              BodyPublishers.ofByteArray(body),
+              BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))) {
+        var request =
+            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort()))
+                .expectContinue(true)
+                .POST(publisher);
+
+        assertThat(
+                Arrays.mismatch(
+                    client.send(request.build(), BodyHandlers.ofByteArray()).body(), body))
+            .isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void keepsHundredsOfConnectionsAndAnswersPipelinedRequestsInOrder() throws IOException {
+    try (HttpServer server = startServer(HttpServerTest::echoBody)) {
+      List<Socket> sockets = new ArrayList<>();
+      for (int index = 0; index < 300; index++) {
+        sockets.add(sendText(server, "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nfirst"));
+        assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');
+      }
+      for (Socket socket : sockets) {
+        String requests =
+            "POST / HTTP/1.1\r\nContent-Length: 6\r\n\r\nsecond"
+                + "POST / HTTP/1.1\r\nContent-Length: 5\r\nConnection: close\r\n\r\nthird";
+        socket.getOutputStream().write(requests.getBytes(UTF_8));
+
+        assertThat(readUntilClosed(socket)).containsSubsequence("first", "second", "third");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text\r\n\r\n",
+        "GET /a|b HTTP/1.0\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: x\r\n\r\n"
+      })
+  void refusesAMalformedRequest(String request) throws IOException {
+    try (HttpServer server = startServer(HttpServerTest::echoBody)) {
+      assertThat(readUntilClosed(sendText(server, request))).startsWith("HTTP/1.1 400");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 9\r\n\r\npart",
+        "Transfer-Encoding: chunked\r\n\r\n4\r\npart\r\n"
+      })
+  void truncatedBodyHasNoEnd(String rest) throws IOException {
+    CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
+    HttpServer.Handler handler =
+        exchange -> {
+          try {
+            hasEnded.complete(readBody(exchange).length >= 0);
+          } finally {
+            hasEnded.complete(false);
+          }
+        };
+    try (HttpServer server = startServer(handler)) {
+      sendText(server, "POST / HTTP/1.1\r\n" + rest).close();
+
+      assertThat(hasEnded).succeedsWithin(TIMEOUT).isEqualTo(false);
+    }
+  }
+
+  @Test
+  void handlerLearnsThatItsClientHasDisconnected() throws IOException {
+    CompletableFuture<Void> disconnection = new CompletableFuture<>();
+    HttpServer.Handler handler =
+        exchange -> {
+          readBody(exchange);
+          while (exchange.isClientConnected()) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          disconnection.complete(null);
+        };
+    try (HttpServer server = startServer(handler)) {
+      sendText(server, "GET / HTTP/1.1\r\n\r\n").close();
+
+      assertThat(disconnection).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  private static HttpServer startServer(HttpServer.Handler handler) throws IOException {
+    return new HttpServer(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, handler);
+  }
+
+  private static Socket sendText(HttpServer server, String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String readUntilClosed(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static void echoBody(HttpExchange exchange) throws IOException {
+    exchange.sendResponse(200, "application/octet-stream", readBody(exchange));
+  }
+
+  private static byte[] readBody(HttpExchange exchange) throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (byte[] part = exchange.readBodyPart(); part != null; part = exchange.readBodyPart()) {
+      body.write(part);
+    }
+    return body.toByteArray();
+  }
+}
