@@ -7,6 +7,7 @@ import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.logclient.writer.QuorumWriter;
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogRequests;
@@ -211,22 +212,24 @@ public final class Producers {
         session.end(Code.PRODUCER_FENCED, reason);
         return;
       }
-      failOpening(Code.OPEN_FAILED, reason);
+      failOpening(Code.OPEN_FAILED, reason, null);
     }
 
     @Override
-    public void onSuperseded(String reason) {
-      failOpening(Code.PRODUCER_FENCED, reason);
+    public void onRefused(ControlException refusal) {
+      Code code =
+          refusal.getCode() == ControlException.Code.CONFLICT
+              ? Code.PRODUCER_FENCED
+              : Code.OPEN_FAILED;
+      failOpening(code, String.valueOf(refusal.getMessage()), refusal);
     }
 
-    private void failOpening(Code code, String reason) {
+    private void failOpening(Code code, String reason, @Nullable ControlException cause) {
       finishOpening();
       writer.close();
-      future.completeExceptionally(
-          new ProducerException(
-              code,
-              "producer '%s' of source '%s': %s"
-                  .formatted(options.name(), options.source(), reason)));
+      String message =
+          "producer '%s' of source '%s': %s".formatted(options.name(), options.source(), reason);
+      future.completeExceptionally(new ProducerException(code, message).initCause(cause));
     }
 
     private void finishOpening() {

@@ -24,6 +24,11 @@ final class HttpFailure extends RuntimeException {
       case HttpFailure failure -> failure;
       case CompletionException wrapper when wrapper.getCause() != null ->
           fromException(wrapper.getCause());
+      // OPEN_FAILED would ask the client to retry.
+      case ProducerException failure
+          when failure.getCause() instanceof ControlException refusal
+              && refusal.getCode() == ControlException.Code.INVALID_REQUEST ->
+          fromException(refusal);
       case ProducerException failure -> fromCode(failure.getCode(), message);
       case ConsumerException failure -> fromCode(failure.getCode(), message);
       case ControlException failure -> fromCode(failure.getCode(), message);

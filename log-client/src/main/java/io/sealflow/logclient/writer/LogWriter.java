@@ -1,5 +1,6 @@
 package io.sealflow.logclient.writer;
 
+import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 
@@ -34,9 +35,9 @@ public interface LogWriter {
     /** The writer is closed; its uncommitted entries may or may not be part of the log. */
     void onFenced(String reason);
 
-    /** The writer has closed without opening, because it names an outdated epoch of a producer. */
-    default void onSuperseded(String reason) {
-      onFenced(reason);
+    /** The writer has closed without opening, because the leader has refused its join. */
+    default void onRefused(ControlException refusal) {
+      onFenced(String.valueOf(refusal.getMessage()));
     }
   }
 

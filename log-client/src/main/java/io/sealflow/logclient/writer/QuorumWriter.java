@@ -461,10 +461,9 @@ public final class QuorumWriter implements LogWriter {
             error -> {
               if (error.getCode() == ControlException.Code.UNAVAILABLE) {
                 call = loop.schedule(CALL_RETRY_DELAY, () -> callController(request, onReply));
-              } else if (error.getCode() == ControlException.Code.CONFLICT
-                  && request instanceof LogRequests.JoinSource) {
+              } else if (request instanceof LogRequests.JoinSource) {
                 close();
-                listener.onSuperseded(String.valueOf(error.getMessage()));
+                listener.onRefused(error);
               } else if (error.getCode() == ControlException.Code.CONFLICT
                   && phase == Phase.OPENING) {
                 call = loop.schedule(CALL_RETRY_DELAY, this::describeLog);
