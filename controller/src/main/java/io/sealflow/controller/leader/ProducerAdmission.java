@@ -24,9 +24,6 @@ public interface ProducerAdmission {
   /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
   boolean isRemovalPending(LogId log);
 
-  /** Returns the highest committed offset that a replica of a producer's log has reported. */
-  long getCommittedOffset(LogId log);
-
   /** Records the size of the marks of a producer's log that are neither closed nor archived. */
   void recordUnclosedBytes(LogId log, long byteCount);
 

@@ -195,11 +195,6 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
-  public long getCommittedOffset(LogId log) {
-    return progress.getCommittedOffset(log);
-  }
-
-  @Override
   public void recordUnclosedBytes(LogId log, long byteCount) {
     progress.recordUnclosedBytes(log, byteCount);
   }
