@@ -49,7 +49,13 @@ public record EarlierDefinition(
     Predicate<String> hasOtherFormat =
         name ->
             !Objects.equals(
-                earlier.timestampFormats().get(name), source.timestampFormats().get(name));
+                    earlier.timestampFormats().get(name), source.timestampFormats().get(name))
+                || (earlier.hasOtherZoneRules(source)
+                    && source
+                        .schema()
+                        .getField(source.schema().requireIndex(name))
+                        .type()
+                        .isTimestamp());
     Schema schema = allowEmptyCells(earlier, source);
     SealSpec seal = source.seal();
     return new EarlierDefinition(

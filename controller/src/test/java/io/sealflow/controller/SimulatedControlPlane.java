@@ -184,7 +184,18 @@ final class SimulatedControlPlane {
     List<String> names = groups.stream().flatMap(group -> group.members().stream()).toList();
     Source source =
         new Source(
-            SOURCE, SCHEMA, TIMED_SEAL, names, 10_000, Map.of(), 0, List.of(), null, groups, 0);
+            SOURCE,
+            SCHEMA,
+            TIMED_SEAL,
+            names,
+            10_000,
+            Map.of(),
+            0,
+            List.of(),
+            null,
+            groups,
+            0,
+            List.of());
     deploy(
         new Topology(
             base.name(),

@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * A valid, fully resolved pipeline. All lists have the order of the file.
  *
- * @param zones the time zones of its windows, by id
+ * @param zones the time zones of its windows and fields, by id
  */
 public record Pipeline(
     String name,

@@ -135,7 +135,12 @@ public final class FileRun implements AutoCloseable {
               names,
               Source.NO_TIMEOUT,
               source.timestampFormats(),
-              source.maxSealLeadMillis()));
+              source.maxSealLeadMillis(),
+              List.of(),
+              null,
+              List.of(),
+              0,
+              source.zones()));
     }
     List<Sink> sinks =
         topology.sinks().stream()

@@ -61,7 +61,7 @@ public final class RecordInput {
 
   /** Returns the fields that producers of {@code source} send. */
   public static InputSchema getInputSchema(Source source) {
-    return new InputSchema(source.schema(), source.timestampFormats());
+    return getInputSchema(source, false, false);
   }
 
   /** As {@link #getInputSchema(Source)}, for a text that may have been sent before. */
@@ -73,7 +73,8 @@ public final class RecordInput {
         allowsEmptySurplusCells,
         allowsEarlierHeader
             ? source.earlierInputs().stream().map(Source.InputDefinition::schema).toList()
-            : List.of());
+            : List.of(),
+        source.zones());
   }
 
   /**

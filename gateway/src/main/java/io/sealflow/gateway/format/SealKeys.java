@@ -3,6 +3,7 @@ package io.sealflow.gateway.format;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.topology.SealSpec;
@@ -31,7 +32,8 @@ public final class SealKeys {
         seal == null || !seal.isTimed()
             ? TimestampFormat.DEFAULT
             : source.getTimestampFormat(seal.timeField());
-    return (Long) ValueText.parseValue(FieldType.TIMESTAMP, text, format);
+    return (Long)
+        ValueText.parseValue(FieldType.TIMESTAMP, text, format, ZoneRulesSource.of(source.zones()));
   }
 
   /** Parses one text for each key field, or throws {@link IllegalArgumentException}. */
@@ -44,7 +46,13 @@ public final class SealKeys {
     }
     return SealKey.ofValues(
         IntStream.range(0, texts.size())
-            .mapToObj(index -> ValueText.parseValue(fields.get(index).type(), texts.get(index)))
+            .mapToObj(
+                index ->
+                    ValueText.parseValue(
+                        fields.get(index).type(),
+                        texts.get(index),
+                        TimestampFormat.DEFAULT,
+                        ZoneRulesSource.of(source.zones())))
             .toList());
   }
 }

@@ -101,7 +101,7 @@ record ValueReader(
     return new InputSchema(schema, formats);
   }
 
-  private static TimestampFormat readTimestampFormat(Node.Mapping details, Field field) {
+  private TimestampFormat readTimestampFormat(Node.Mapping details, Field field) {
     if (!field.type().isTimestamp()) {
       throw ErrorCode.INVALID_VALUE.createException(
           details.position(),
@@ -111,7 +111,9 @@ record ValueReader(
     Node zone = details.find("time_zone");
     return new TimestampFormat(
         unit == null ? null : unit.asEnum("unit", TimestampFormat.Unit.class),
-        zone == null ? null : readZoneId(zone));
+        zone == null
+            ? null
+            : parser.getZoneReader().readZone(readZoneId(zone), zone.position()).id());
   }
 
   private static String readZoneId(Node node) {

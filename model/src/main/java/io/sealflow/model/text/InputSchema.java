@@ -3,6 +3,7 @@ package io.sealflow.model.text;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.TimestampFormat;
+import io.sealflow.protocol.time.StoredZone;
 import java.util.List;
 import java.util.Map;
 
@@ -13,14 +14,16 @@ import java.util.Map;
  * @param allowsEmptySurplusCells for files that an earlier release has read, which saved such rows
  * @param earlierSchemas those under which the text may have been sent before. A CSV header that
  *     only they accept makes each row malformed, instead of the text unreadable.
+ * @param zones the rules that the deployment has stored
  */
 public record InputSchema(
     Schema schema,
     Map<String, TimestampFormat> timestampFormats,
     boolean allowsEmptySurplusCells,
-    List<Schema> earlierSchemas) {
+    List<Schema> earlierSchemas,
+    List<StoredZone> zones) {
   public InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
-    this(schema, timestampFormats, false, List.of());
+    this(schema, timestampFormats, false, List.of(), List.of());
   }
 
   public static InputSchema of(Schema schema) {
@@ -34,7 +37,9 @@ public record InputSchema(
   /** Returns a parser for each field. */
   public ValueParser[] createParsers() {
     return schema.fields().stream()
-        .map(field -> new ValueParser(field.type(), getTimestampFormat(field)))
+        .map(
+            field ->
+                new ValueParser(field.type(), getTimestampFormat(field), ZoneRulesSource.of(zones)))
         .toArray(ValueParser[]::new);
   }
 }

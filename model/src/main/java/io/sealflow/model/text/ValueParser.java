@@ -23,6 +23,7 @@ public final class ValueParser {
 
   private final FieldType type;
   private final TimestampFormat format;
+  private final ZoneRulesSource zones;
 
   // The text of the last timestamp before and after its time of day, and the start of that day.
   private final char[] lastDate = new char[DATE_LENGTH];
@@ -38,6 +39,11 @@ public final class ValueParser {
   }
 
   public ValueParser(FieldType type, TimestampFormat format) {
+    this(type, format, ZoneRulesSource.LOCAL);
+  }
+
+  ValueParser(FieldType type, TimestampFormat format, ZoneRulesSource zones) {
+    this.zones = zones;
     this.type = type;
     this.format = format;
   }
@@ -119,7 +125,7 @@ public final class ValueParser {
   }
 
   private long parseGeneral(String text) {
-    return switch (ValueText.parseValue(type, text, format)) {
+    return switch (ValueText.parseValue(type, text, format, zones)) {
       case Double number -> CanonicalValues.encodeFloat(number);
       case Boolean flag -> flag ? 1 : 0;
       case Object value -> type.isTimestamp() ? Timestamps.fromObject(type, value) : (Long) value;

@@ -143,7 +143,8 @@ public final class Planner {
         List.of(),
         null,
         producers.groups().stream().map(Planner::createGroup).toList(),
-        toMillis(producers.sealPeriod()));
+        toMillis(producers.sealPeriod()),
+        pipeline.zones());
   }
 
   private static ProducerGroup createGroup(Producers.Group group) {

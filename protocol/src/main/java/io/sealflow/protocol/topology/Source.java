@@ -3,6 +3,7 @@ package io.sealflow.protocol.topology;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.time.StoredZone;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     replaced the pipeline; null until {@link #resolveInputHistory} has decided it
  * @param namedGroups empty if no version of the pipeline file has named groups
  * @param sealPeriodMillis of leases and of groups without their own, or 0 if it is not declared
+ * @param zones the rules by which senders parse local times of the zones that the pipeline names
  */
 public record Source(
     String name,
@@ -38,9 +40,26 @@ public record Source(
     @SinceRevision(3) List<InputDefinition> earlierInputs,
     @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs,
     @SinceRevision(4) List<ProducerGroup> namedGroups,
-    @SinceRevision(4) long sealPeriodMillis) {
+    @SinceRevision(4) long sealPeriodMillis,
+    @SinceRevision(4) List<StoredZone> zones) {
   /** What determines the values of a producer's record, and whether it is valid. */
-  public record InputDefinition(Schema schema, Map<String, TimestampFormat> timestampFormats) {}
+  public record InputDefinition(
+      Schema schema,
+      Map<String, TimestampFormat> timestampFormats,
+      @SinceRevision(4) List<StoredZone> zones) {
+    public InputDefinition {
+      zones = Objects.requireNonNullElse(zones, List.of());
+    }
+
+    /** Returns whether {@code source} has other rules for one of the {@link #zones}. */
+    public boolean hasOtherZoneRules(Source source) {
+      return source.zones.stream()
+          .anyMatch(
+              zone ->
+                  !zones.contains(zone)
+                      && zones.stream().map(StoredZone::id).anyMatch(zone.id()::equals));
+    }
+  }
 
   public static final long NO_TIMEOUT = -1;
   private static final Duration DEFAULT_MAX_SEAL_LEAD = Duration.ofDays(31);
@@ -50,6 +69,7 @@ public record Source(
         maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
     earlierInputs = Objects.requireNonNullElse(earlierInputs, List.of());
     namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
+    zones = Objects.requireNonNullElse(zones, List.of());
   }
 
   public Source(
@@ -71,7 +91,8 @@ public record Source(
         List.of(),
         null,
         List.of(),
-        0);
+        0,
+        List.of());
   }
 
   /**
@@ -90,7 +111,8 @@ public record Source(
         earlierInputs,
         Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0),
         namedGroups,
-        sealPeriodMillis);
+        sealPeriodMillis,
+        zones);
   }
 
   /** Returns the named groups or, without them, the initial producers as one group. */

@@ -39,9 +39,12 @@ public final class SourceEvolution {
       }
     }
     List<Source.InputDefinition> earlierInputs = new ArrayList<>(stored.earlierInputs());
+    var storedInput =
+        new Source.InputDefinition(stored.schema(), stored.timestampFormats(), stored.zones());
     if (!fields.equals(stored.schema().fields())
+        || storedInput.hasOtherZoneRules(declared)
         || !declared.timestampFormats().equals(stored.timestampFormats())) {
-      earlierInputs.add(new Source.InputDefinition(stored.schema(), stored.timestampFormats()));
+      earlierInputs.add(storedInput);
     }
     return new Source(
         declared.name(),
@@ -54,7 +57,8 @@ public final class SourceEvolution {
         earlierInputs,
         stored.hasUnrecordedInputs(),
         stored.namedGroups().isEmpty() ? declared.namedGroups() : declared.listProducerGroups(),
-        declared.sealPeriodMillis());
+        declared.sealPeriodMillis(),
+        declared.zones());
   }
 
   /**
