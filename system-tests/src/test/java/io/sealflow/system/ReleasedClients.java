@@ -1,5 +1,7 @@
 package io.sealflow.system;
 
+import io.sealflow.protocol.control.HealthRequests.Problem;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,9 +38,17 @@ final class ReleasedClients {
   /** Sends the rest of the input, and checks every sink, cursor and replica. */
   static void finishAndCheck(SealflowClient client, Fixture fixture) throws Exception {
     sendCalls(client, openProducers(client, fixture), fixture.remainingCalls());
-    List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join();
-    checkSinks(client, fixture, ends);
+    waitForRuleUpgrade(client.getAdminClient());
+List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join(); checkSinks(client, fixture, ends);
     assertThat(client.getAdminClient().waitUntilReplicated(TIMEOUT).join().alarms()).isEmpty();
+  }
+
+  /** Waits until the deployment has switched to the present rules, if it needs them. */
+  static void waitForRuleUpgrade(AdminClient admin) throws Exception {
+    Conditions.waitUntil(
+        "the rules are checked",
+        () -> admin.getProblems(TIMEOUT).join().stream().map(Problem::kind)
+                .noneMatch(Set.of(Problem.Kind.RULE_UPGRADE, Problem.Kind.OUTDATED_RULES)::contains));
   }
 
   private static Map<String, Producer> openProducers(SealflowClient client, Fixture fixture) {

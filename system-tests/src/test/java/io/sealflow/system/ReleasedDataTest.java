@@ -1,5 +1,9 @@
 package io.sealflow.system;
 
+import io.sealflow.model.RuleVersion;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.client.AdminClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -44,11 +48,20 @@ final class ReleasedDataTest {
         ReleasedCluster.extract(Path.of("released-data", archive), directory);
     try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
         SealflowClient client = cluster.connect()) {
-      if (archive.startsWith("c5113af")) {
+      AdminClient admin = client.getAdminClient();
+if (archive.startsWith("c5113af")) {
         assertCursorsNeedAcceptance(client, released.fixture());
-        client.getAdminClient().acceptReleasedCursors().join();
+        admin.acceptReleasedCursors().join();
+      }
+      if (archive.endsWith("stopped.zip")) {
+        // The other clusters get input during their switch.
+        ReleasedClients.waitForRuleUpgrade(admin);
       }
       ReleasedClients.finishAndCheck(client, released.fixture());
+      if (!archive.startsWith("c5113af")) {
+        Bundle active = admin.downloadBundle(admin.getStatus().join().requireDeployment()).join();
+        assertThat(StoredPlans.readRules(active)).isEqualTo(RuleVersion.CURRENT);
+      }
 
       cluster.checkRunning();
     }

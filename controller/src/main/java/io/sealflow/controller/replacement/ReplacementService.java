@@ -185,7 +185,7 @@ public final class ReplacementService {
   }
 
   /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
-  private void requireRunningShards() {
+  void requireRunningShards() {
     Set<List<Integer>> shardsWithAlarm = new HashSet<>();
     for (ClusterStatus.Alarm alarm : shardReports.getAlarms()) {
       if (metadata.getVersions().getActive().stages().contains(alarm.stage())

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class RuleUpgrader {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofHours(1).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
   private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -212,7 +212,8 @@ public final class RuleUpgrader {
       return;
     }
     if (isRunning) {
-      recordFailure(Objects.requireNonNull(latest).cancelReason());
+      recordFailure(Objects.requireNonNull(latest).cancelReason(), retryDelayNanos);
+      retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 4 * retryDelayNanos);
     } else if (context.getLoop().getMonotonicNanos() - retryNanos >= 0 && hasLiveShards()) {
       isStarting = true;
       commitChanges(createChanges(planned).iterator());
@@ -252,9 +253,11 @@ public final class RuleUpgrader {
     Transaction transaction = context.getStore().beginTransaction();
     try {
       requireNoCorrectedJar();
-      changes.next().accept(transaction);
+service.requireRunningShards();
+changes.next().accept(transaction);
     } catch (ControlException refusal) {
-      recordFailure(String.valueOf(refusal.getMessage()));
+      // A refusal has paused no output, and sinks are withheld until the next attempt.
+recordFailure(String.valueOf(refusal.getMessage()), MIN_RETRY_DELAY_NANOS);
       return;
     }
     context
@@ -279,12 +282,11 @@ public final class RuleUpgrader {
     }
   }
 
-  private void recordFailure(String reason) {
+  private void recordFailure(String reason, long delayNanos) {
     failure = reason;
     isStarting = false;
     isRunning = false;
-    retryNanos = context.getLoop().getMonotonicNanos() + retryDelayNanos;
-    retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 4 * retryDelayNanos);
+    retryNanos = context.getLoop().getMonotonicNanos() + delayNanos;
   }
 
   private boolean hasLiveShards() {

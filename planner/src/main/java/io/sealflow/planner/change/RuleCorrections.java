@@ -55,7 +55,10 @@ public final class RuleCorrections {
           .forEach(each -> names.add(each.getName()));
       after.topology().sources().stream()
           .filter(source -> source.seal() != null && source.seal().window() != null)
-          .forEach(source -> names.add(source.name()));
+          .forEach(source -> names.add(source.name())); }
+    if (!pipeline.rules().isAtLeast(RuleVersion.V4)) {
+      // From V4, a jar runs with its own libraries, and with functions that every platform shares.
+      pipeline.components().stream().filter(Component.Custom.class::isInstance).forEach(each -> names.add(each.getName()));
     }
     return names;
   }
