@@ -12,8 +12,20 @@ second loader over the same bytes, with the old order and no rewriting, so that 
 | Refuse every jar with such a call | Rejected untried: libraries have them in code that never runs |
 | Rewrite calls and method references when a class is loaded | Chosen. `PortableCalls` lists them |
 
-`Calendar`, `SimpleDateFormat` and the local fields of `Date` read the default zone inside the JDK. The verifier refuses them in the
-component's own package, and does not find them in other packages.
+`Calendar`, `SimpleDateFormat` and the local fields of `Date` read the default zone inside the JDK. At first only the verifier refused them,
+and only in the component's package. Now building a bundle does, also in the classes of the same domain that this package uses.
 
-Not solved: Unicode tables, locale data and zone rules are those of each JDK, for components and for the built-in `lower` and
-`upper`. Calls through reflection are not rewritten. The built-in numeric functions already used `StrictMath`.
+## Unicode
+
+Between JDK 17 and 25, 134 code points have another lower or upper case, and 11,141 another category. The launcher accepted any JDK from 25.
+
+| Option | Decision |
+|---|---|
+| Rewrite `String` and `Character` calls to a pinned ICU4J | Rejected untried. Regular expressions, `Normalizer`, `Collator` and `CASE_INSENSITIVE_ORDER` read the tables inside the JDK. Earlier rules would still need the JDK's |
+| Store the Unicode version with each deployment | Rejected untried. A replacement needs both versions in one process |
+| Nodes run on one feature release | Chosen. It covers built-ins, libraries and reflection, and costs nothing for a record |
+
+The cost is that a later JDK needs a release of Sealflow, which must keep these tables for committed output. `JdkReleaseTest` holds their checksum.
+No later JDK was available, so the refusal has only a unit test.
+
+Not solved: the rules of a named zone are those of each JDK update, and defaults that a library reads by reflection or inside the JDK are the machine's.

@@ -87,7 +87,8 @@ public final class NodeServer {
   /** Runs the node {@code nodeName} until the process ends. Throws only if it cannot start. */
   public static void run(ClusterFile cluster, String nodeName)
       throws IOException, InterruptedException {
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    JdkRelease.requireSupportedVersion(Runtime.version());
+Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeServer server = new NodeServer(cluster, HostNodes.getNode(cluster, nodeName));
     server.start();
     Thread.currentThread().join();

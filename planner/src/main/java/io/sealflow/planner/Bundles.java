@@ -1,5 +1,6 @@
 package io.sealflow.planner;
 
+import java.util.Objects;
 import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.analyzer.Analysis;
@@ -83,6 +84,11 @@ public final class Bundles {
     PlannerOptions.parse(options);
     ClassLoader classLoader = ComponentJars.createClassLoader(jars);
     Analysis analysis = analyzeForDeployment(files, classLoader);
+    for (Component component : analysis.pipeline().components()) {
+      if (component instanceof Component.Custom custom && files.rules().isAtLeast(RuleVersion.V4)) {
+        ComponentJars.requirePortableCalls(Objects.requireNonNull(custom.className()), classLoader);
+      }
+    }
     Map<String, String> allOptions = new TreeMap<>(options);
     allOptions.putAll(
         new OperatorCatalog(classLoader, Map.of())

@@ -35,15 +35,6 @@ public final class Verifier {
             .toList());
   }
 
-  private static void checkPortability(String className, ClassLoader classLoader) {
-    List<String> calls = ComponentJars.findUnportableCalls(className, classLoader);
-    if (!calls.isEmpty()) {
-      throw new InvalidComponentException(
-          "the package of %s calls %s, which read each machine's time zone or locale; use java.time, or pass a locale"
-              .formatted(className, calls));
-    }
-  }
-
   private static VerificationReport.ComponentResult verifyComponent(
       Analysis analysis,
       Component.Custom component,
@@ -60,7 +51,7 @@ public final class Verifier {
     // A callback that cannot be aborted keeps its thread, which must not keep the process alive.
     result.completeAsync(
         () -> {
-          checkPortability(Objects.requireNonNull(component.className()), classLoader);
+          ComponentJars.requirePortableCalls(Objects.requireNonNull(component.className()), classLoader);
           return new ComponentVerifier(analysis, component, classLoader, options, policy)
               .verifyComponent();
         },

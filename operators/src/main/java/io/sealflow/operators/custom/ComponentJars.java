@@ -1,5 +1,9 @@
 package io.sealflow.operators.custom;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.TreeSet;
+import java.util.Set;
 import io.sealflow.api.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
@@ -78,19 +82,43 @@ public final class ComponentJars extends ClassLoader {
                     || PortableCalls.hasReplacedCall(file.getValue().getFirst()));
   }
 
-  /** Returns the unportable calls in the package of {@code className}, if that is in a jar. */
-  public static List<String> findUnportableCalls(String className, ClassLoader classLoader) {
+  /**
+   * Refuses a component whose own code has a call that no rewriting makes portable. Libraries are
+   * exempt, because most have such calls in code that never runs.
+   */
+  public static void requirePortableCalls(String className, ClassLoader classLoader) {
     if (!(classLoader instanceof ComponentJars loader)) {
-      return List.of();
+      return;
     }
-    String directory = getDirectory(getClassFileName(className));
-    return loader
-        .getClassFiles()
-        .filter(file -> getDirectory(file.getKey()).equals(directory))
-        .flatMap(file -> PortableCalls.findUnportableCalls(file.getValue().getFirst()))
-        .distinct()
-        .sorted()
-        .toList();
+    for (String fileName : loader.findOwnClassFiles(getClassFileName(className))) {
+      byte[] bytes = Objects.requireNonNull(loader.findFile(fileName));
+      List<String> calls = PortableCalls.findUnportableCalls(bytes).distinct().sorted().toList();
+      if (!calls.isEmpty()) {
+        throw new InvalidComponentException(
+            "%s of the component %s calls %s, which read each machine's time zone or locale; use java.time, or pass a locale"
+                .formatted(fileName, className, calls));
+      }
+    }
+  }
+
+  /**
+   * Returns the classes in the package of {@code fileName}, and those that they use, directly or
+   * not, among the packages with the same first two names.
+   */
+  private Set<String> findOwnClassFiles(String fileName) {
+    String directory = getDirectory(fileName);
+    String domain = directory.replaceFirst("^([^/]+/[^/]+/).*", "$1");
+    Set<String> names = new TreeSet<>();
+    Deque<String> pending = new ArrayDeque<>();
+    getClassFiles().map(Map.Entry::getKey).filter(name -> getDirectory(name).equals(directory)).forEach(pending::add);
+    while (!pending.isEmpty()) {
+      String name = pending.remove();
+      byte[] bytes = findFile(name);
+      if (bytes != null && names.add(name) && !domain.isEmpty()) {
+        PortableCalls.findUsedClassFiles(bytes).filter(used -> used.startsWith(domain)).forEach(pending::add);
+      }
+    }
+    return names;
   }
 
   /** Returns the variant of {@code classLoader} that reproduces the output of {@code rules}. */

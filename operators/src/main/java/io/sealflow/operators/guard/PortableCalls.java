@@ -1,5 +1,7 @@
 package io.sealflow.operators.guard;
 
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -68,13 +70,18 @@ public final class PortableCalls {
 
   /** Returns the methods in {@code classBytes} that depend on the platform even after rewriting. */
   public static Stream<String> findUnportableCalls(byte[] classBytes) {
-    return getCalledMethods(classBytes)
+    return getConstants(classBytes, MethodRefEntry.class)
         .filter(method -> matchesMethod(UNPORTABLE, method))
         .map(method -> method.owner().asInternalName().replace('/', '.') + "." + method.name());
   }
 
+  /** Returns the file names of the classes to which {@code classBytes} refers. */
+  public static Stream<String> findUsedClassFiles(byte[] classBytes) {
+    return getConstants(classBytes, ClassEntry.class).map(used -> used.asInternalName() + ".class");
+  }
+
   public static boolean hasReplacedCall(byte[] classBytes) {
-    return getCalledMethods(classBytes).anyMatch(method -> findReplacement(method) != null);
+    return getConstants(classBytes, MethodRefEntry.class).anyMatch(method -> findReplacement(method) != null);
   }
 
   /** Returns the writer of the code that replaces a call with a given opcode, or null. */
@@ -114,12 +121,12 @@ public final class PortableCalls {
     code.invokestatic(DEFAULTS, "get" + type.displayName(), MethodTypeDesc.of(type));
   }
 
-  private static Stream<MethodRefEntry> getCalledMethods(byte[] classBytes) {
+  private static <T extends PoolEntry> Stream<T> getConstants(byte[] classBytes, Class<T> type) {
     try {
       return StreamSupport.stream(
               ClassFile.of().parse(classBytes).constantPool().spliterator(), false)
-          .filter(MethodRefEntry.class::isInstance)
-          .map(MethodRefEntry.class::cast);
+          .filter(type::isInstance)
+          .map(type::cast);
     } catch (IllegalArgumentException _) {
       // The JVM refuses such a class file with a better message, if it is ever loaded.
       return Stream.empty();

@@ -1,5 +1,9 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.operators.InvalidComponentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.RuleVersion;
@@ -60,8 +64,25 @@ class ComponentJarsTest {
   @Test
   void namesCallsWithoutAReplacement() throws Exception {
     ClassLoader loader = ComponentJars.createClassLoader(compileJar("Calendar.getInstance()"));
-    assertThat(ComponentJars.findUnportableCalls(CLASS_NAME, loader))
-        .containsExactly("java.util.Calendar.getInstance");
+    assertThatThrownBy(() -> ComponentJars.requirePortableCalls(CLASS_NAME, loader))
+        .hasMessageContaining("[java.util.Calendar.getInstance]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "com.fasterxml.dates, com.fasterxml.dates.Days.getDay(), true",
+    "com.fasterxml.dates, 1, false",
+    "org.library, org.library.Days.getDay(), false"
+  })
+  void refusalCoversTheUsedClassesOfTheSameDomain(String packageName, String expression, boolean isRefused) throws Exception {
+    Files.writeString(
+        Files.createDirectories(directory.resolve(packageName.replace('.', '/'))).resolve("Days.java"),
+        "package %s; public class Days { public static Object getDay() { return java.util.Calendar.getInstance(); } }".formatted(packageName));
+    ClassLoader loader = ComponentJars.createClassLoader(compileJar(expression));
+
+    Throwable refusal = catchThrowable(() -> ComponentJars.requirePortableCalls(CLASS_NAME, loader));
+
+    assertThat(refusal instanceof InvalidComponentException).isEqualTo(isRefused);
   }
 
   private static String evaluateInTurkish(List<byte[]> jars, RuleVersion rules) throws Exception {
@@ -80,11 +101,12 @@ class ComponentJarsTest {
     Path services = Files.createDirectories(classes.resolve("META-INF/services"));
     Files.writeString(
         services.resolve("com.fasterxml.jackson.core.JsonToken"), CLASS_NAME + "$Provider");
-    Path source =
-        Files.writeString(directory.resolve("Subject.java"), SOURCE.formatted(expression));
+    Files.writeString(directory.resolve("Subject.java"), SOURCE.formatted(expression));
     Path jar = directory.resolve("subject.jar");
-    MutationTrackingTest.runTool(
-        "javac", "-proc:none", "-d", classes.toString(), source.toString());
+    try (Stream<Path> files = Files.walk(directory)) {
+      Stream<String> sources = files.map(Path::toString).filter(name -> name.endsWith(".java"));
+      MutationTrackingTest.runTool("javac", Stream.concat(Stream.of("-proc:none", "-d", classes.toString()), sources).toArray(String[]::new));
+    }
     MutationTrackingTest.runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
     return List.of(Files.readAllBytes(jar));
   }
