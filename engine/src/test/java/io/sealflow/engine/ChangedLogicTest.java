@@ -400,7 +400,7 @@ class ChangedLogicTest {
     test.pipeline.drain();
     test.append("events", 1000, 0, 1);
 
-    test.applyChange(text.replace("on: [key]", "on: [key], order_by: [time]"));
+    test.applyChange(text.replace("on: [key]", "on: [key], order_by: [time]"), "joined");
     test.append("events", 2000, 0, 2);
 
     assertThat(finishAndRead(test, "totals")).containsExactly(createRow(0, 3));

@@ -88,7 +88,7 @@ public final class NodeServer {
   public static void run(ClusterFile cluster, String nodeName)
       throws IOException, InterruptedException {
     JdkRelease.requireSupportedVersion(Runtime.version());
-Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     NodeServer server = new NodeServer(cluster, HostNodes.getNode(cluster, nodeName));
     server.start();
     Thread.currentThread().join();

@@ -23,7 +23,10 @@ class JdkReleaseTest {
     CRC32C checksum = new CRC32C();
     for (int codePoint = 0; codePoint <= Character.MAX_CODE_POINT; codePoint++) {
       String text = Character.toString(codePoint);
-      String properties = text.toLowerCase(Locale.ROOT) + text.toUpperCase(Locale.ROOT) + Character.getType(codePoint);
+      String properties =
+          text.toLowerCase(Locale.ROOT)
+              + text.toUpperCase(Locale.ROOT)
+              + Character.getType(codePoint);
       checksum.update(properties.getBytes(StandardCharsets.UTF_8));
     }
 

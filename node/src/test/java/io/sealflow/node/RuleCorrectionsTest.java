@@ -8,10 +8,18 @@ import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.RuleCorrections;
 import io.sealflow.protocol.topology.Bundle;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.Logger;
 
 /** Corrections that change no wait and no order also need the upgrade. */
 class RuleCorrectionsTest {
@@ -59,5 +67,39 @@ class RuleCorrectionsTest {
                     false)
                 .isEmpty())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void customComponentIsCorrectedOnlyIfTheRuntimeReplacedALibraryOfItsJars() throws IOException {
+    ByteArrayOutputStream library = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(library);
+        InputStream input = Logger.class.getResourceAsStream("Logger.class")) {
+      zip.putNextEntry(new ZipEntry("org/slf4j/Logger.class"));
+      input.transferTo(zip);
+    }
+
+    assertThat(findCorrectedNames(PoisonJars.createJar(1))).isEmpty();
+    assertThat(findCorrectedNames(PoisonJars.createJar(1), library.toByteArray()))
+        .containsExactly("subject");
+  }
+
+  private static Set<String> findCorrectedNames(byte[]... jars) {
+    String text =
+        """
+        pipeline: upgraded
+        sources: {events: {fields: {id: int64}}}
+        components:
+          subject:
+            type: custom
+            class: example.Subject
+            inputs: {events: events}
+            outputs: {out: {id: int64, number: int64, release: int64}}
+            paths: [{from: events, to: out, label: OW}]
+        sinks: [subject.out]
+        """;
+    Bundle before =
+        Bundles.planBundle(new Bundle(text, Map.of(), List.of(jars), Map.of()), RuleVersion.V3);
+    return RuleCorrections.findCorrectedNames(
+        before, StoredPlans.read(Bundles.planBundle(before, RuleVersion.CURRENT)), false);
   }
 }

@@ -1,6 +1,5 @@
 package io.sealflow.planner;
 
-import java.util.Objects;
 import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.analyzer.Analysis;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**

@@ -1,7 +1,5 @@
 package io.sealflow.system;
 
-import io.sealflow.protocol.control.HealthRequests.Problem;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -39,7 +39,8 @@ final class ReleasedClients {
   static void finishAndCheck(SealflowClient client, Fixture fixture) throws Exception {
     sendCalls(client, openProducers(client, fixture), fixture.remainingCalls());
     waitForRuleUpgrade(client.getAdminClient());
-List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join(); checkSinks(client, fixture, ends);
+    List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join();
+    checkSinks(client, fixture, ends);
     assertThat(client.getAdminClient().waitUntilReplicated(TIMEOUT).join().alarms()).isEmpty();
   }
 
@@ -47,8 +48,11 @@ List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join(
   static void waitForRuleUpgrade(AdminClient admin) throws Exception {
     Conditions.waitUntil(
         "the rules are checked",
-        () -> admin.getProblems(TIMEOUT).join().stream().map(Problem::kind)
-                .noneMatch(Set.of(Problem.Kind.RULE_UPGRADE, Problem.Kind.OUTDATED_RULES)::contains));
+        () ->
+            admin.getProblems(TIMEOUT).join().stream()
+                .map(Problem::kind)
+                .noneMatch(
+                    Set.of(Problem.Kind.RULE_UPGRADE, Problem.Kind.OUTDATED_RULES)::contains));
   }
 
   private static Map<String, Producer> openProducers(SealflowClient client, Fixture fixture) {

@@ -1,16 +1,16 @@
 package io.sealflow.system;
 
-import io.sealflow.model.RuleVersion;
-import io.sealflow.plan.StoredPlans;
-import io.sealflow.protocol.topology.Bundle;
-import io.sealflow.client.AdminClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.system.ReleasedCluster.Fixture;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ final class ReleasedDataTest {
     try (LocalCluster cluster = LocalCluster.start(released.clusterFile());
         SealflowClient client = cluster.connect()) {
       AdminClient admin = client.getAdminClient();
-if (archive.startsWith("c5113af")) {
+      if (archive.startsWith("c5113af")) {
         assertCursorsNeedAcceptance(client, released.fixture());
         admin.acceptReleasedCursors().join();
       }
@@ -58,7 +58,9 @@ if (archive.startsWith("c5113af")) {
         ReleasedClients.waitForRuleUpgrade(admin);
       }
       ReleasedClients.finishAndCheck(client, released.fixture());
-      if (!archive.startsWith("c5113af")) {
+      if (!archive.matches("c5113af/.*|.*/(spilled|poisoned).zip")) {
+        // The present rules correct the ties of this pipeline.
+
         Bundle active = admin.downloadBundle(admin.getStatus().join().requireDeployment()).join();
         assertThat(StoredPlans.readRules(active)).isEqualTo(RuleVersion.CURRENT);
       }

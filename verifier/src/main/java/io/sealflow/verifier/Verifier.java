@@ -51,7 +51,8 @@ public final class Verifier {
     // A callback that cannot be aborted keeps its thread, which must not keep the process alive.
     result.completeAsync(
         () -> {
-          ComponentJars.requirePortableCalls(Objects.requireNonNull(component.className()), classLoader);
+          ComponentJars.requirePortableCalls(
+              Objects.requireNonNull(component.className()), classLoader);
           return new ComponentVerifier(analysis, component, classLoader, options, policy)
               .verifyComponent();
         },

@@ -253,11 +253,11 @@ public final class RuleUpgrader {
     Transaction transaction = context.getStore().beginTransaction();
     try {
       requireNoCorrectedJar();
-service.requireRunningShards();
-changes.next().accept(transaction);
+      service.requireRunningShards();
+      changes.next().accept(transaction);
     } catch (ControlException refusal) {
       // A refusal has paused no output, and sinks are withheld until the next attempt.
-recordFailure(String.valueOf(refusal.getMessage()), MIN_RETRY_DELAY_NANOS);
+      recordFailure(String.valueOf(refusal.getMessage()), MIN_RETRY_DELAY_NANOS);
       return;
     }
     context

@@ -1,9 +1,5 @@
 package io.sealflow.operators.custom;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.TreeSet;
-import java.util.Set;
 import io.sealflow.api.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
@@ -15,14 +11,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.CodeTransform;
 import java.net.URL;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -110,12 +110,17 @@ public final class ComponentJars extends ClassLoader {
     String domain = directory.replaceFirst("^([^/]+/[^/]+/).*", "$1");
     Set<String> names = new TreeSet<>();
     Deque<String> pending = new ArrayDeque<>();
-    getClassFiles().map(Map.Entry::getKey).filter(name -> getDirectory(name).equals(directory)).forEach(pending::add);
+    getClassFiles()
+        .map(Map.Entry::getKey)
+        .filter(name -> getDirectory(name).equals(directory))
+        .forEach(pending::add);
     while (!pending.isEmpty()) {
       String name = pending.remove();
       byte[] bytes = findFile(name);
       if (bytes != null && names.add(name) && !domain.isEmpty()) {
-        PortableCalls.findUsedClassFiles(bytes).filter(used -> used.startsWith(domain)).forEach(pending::add);
+        PortableCalls.findUsedClassFiles(bytes)
+            .filter(used -> used.startsWith(domain))
+            .forEach(pending::add);
       }
     }
     return names;

@@ -1,11 +1,11 @@
 package io.sealflow.operators.guard;
 
-import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MethodRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.charset.Charset;
@@ -81,7 +81,8 @@ public final class PortableCalls {
   }
 
   public static boolean hasReplacedCall(byte[] classBytes) {
-    return getConstants(classBytes, MethodRefEntry.class).anyMatch(method -> findReplacement(method) != null);
+    return getConstants(classBytes, MethodRefEntry.class)
+        .anyMatch(method -> findReplacement(method) != null);
   }
 
   /** Returns the writer of the code that replaces a call with a given opcode, or null. */

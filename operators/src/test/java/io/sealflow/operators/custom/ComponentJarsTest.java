@@ -1,16 +1,16 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.operators.InvalidComponentException;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sealflow.model.RuleVersion;
+import io.sealflow.operators.InvalidComponentException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,13 +74,17 @@ class ComponentJarsTest {
     "com.fasterxml.dates, 1, false",
     "org.library, org.library.Days.getDay(), false"
   })
-  void refusalCoversTheUsedClassesOfTheSameDomain(String packageName, String expression, boolean isRefused) throws Exception {
+  void refusalCoversTheUsedClassesOfTheSameDomain(
+      String packageName, String expression, boolean isRefused) throws Exception {
     Files.writeString(
-        Files.createDirectories(directory.resolve(packageName.replace('.', '/'))).resolve("Days.java"),
-        "package %s; public class Days { public static Object getDay() { return java.util.Calendar.getInstance(); } }".formatted(packageName));
+        Files.createDirectories(directory.resolve(packageName.replace('.', '/')))
+            .resolve("Days.java"),
+        "package %s; public class Days { public static Object getDay() { return java.util.Calendar.getInstance(); } }"
+            .formatted(packageName));
     ClassLoader loader = ComponentJars.createClassLoader(compileJar(expression));
 
-    Throwable refusal = catchThrowable(() -> ComponentJars.requirePortableCalls(CLASS_NAME, loader));
+    Throwable refusal =
+        catchThrowable(() -> ComponentJars.requirePortableCalls(CLASS_NAME, loader));
 
     assertThat(refusal instanceof InvalidComponentException).isEqualTo(isRefused);
   }
@@ -105,7 +109,10 @@ class ComponentJarsTest {
     Path jar = directory.resolve("subject.jar");
     try (Stream<Path> files = Files.walk(directory)) {
       Stream<String> sources = files.map(Path::toString).filter(name -> name.endsWith(".java"));
-      MutationTrackingTest.runTool("javac", Stream.concat(Stream.of("-proc:none", "-d", classes.toString()), sources).toArray(String[]::new));
+      MutationTrackingTest.runTool(
+          "javac",
+          Stream.concat(Stream.of("-proc:none", "-d", classes.toString()), sources)
+              .toArray(String[]::new));
     }
     MutationTrackingTest.runTool("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
     return List.of(Files.readAllBytes(jar));

@@ -7,6 +7,7 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Bundle;
@@ -55,10 +56,13 @@ public final class RuleCorrections {
           .forEach(each -> names.add(each.getName()));
       after.topology().sources().stream()
           .filter(source -> source.seal() != null && source.seal().window() != null)
-          .forEach(source -> names.add(source.name())); }
-    if (!pipeline.rules().isAtLeast(RuleVersion.V4)) {
-      // From V4, a jar runs with its own libraries, and with functions that every platform shares.
-      pipeline.components().stream().filter(Component.Custom.class::isInstance).forEach(each -> names.add(each.getName()));
+          .forEach(source -> names.add(source.name()));
+    }
+    if (!pipeline.rules().isAtLeast(RuleVersion.V4)
+        && ComponentJars.hasCorrectedResults(before.jars())) {
+      pipeline.components().stream()
+          .filter(Component.Custom.class::isInstance)
+          .forEach(each -> names.add(each.getName()));
     }
     return names;
   }
