@@ -2,7 +2,7 @@
 pipeline: limits
 sources:
   events:
-    fields: {id: int64, key: int64, time: timestamp}
+    fields: {id: int64, key: int64, time: {type: timestamp, precision: ms}}
     seal: [key, time]
   readings:
     fields: {id: int64, level: float64}

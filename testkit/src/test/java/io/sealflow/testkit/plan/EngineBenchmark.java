@@ -1,7 +1,5 @@
 package io.sealflow.testkit.plan;
 
-import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
@@ -142,7 +140,8 @@ public final class EngineBenchmark {
     }
   }
 
-  private static List<byte[]> generateEntries(SourceLoad load, long nanos) {
+  private List<byte[]> generateEntries(SourceLoad load, long nanos) {
+    Schema schema = topology.sources().get(CARD_EVENTS.index()).schema();
     return IntStream.range(0, load.producerCount())
         .mapToObj(
             producer ->
@@ -150,7 +149,7 @@ public final class EngineBenchmark {
                     producer,
                     load.countSequences(producer, nanos - TICK_NANOS),
                     load.countSequences(producer, nanos)))
-        .map(events -> encodeEvents(events.batch()))
+        .map(events -> BatchCodec.encode(Timestamps.convertPrecisions(schema, events.batch())))
         .toList();
   }
 
@@ -246,18 +245,5 @@ public final class EngineBenchmark {
         (double) nanosByActivity.values().stream().mapToLong(Long::longValue).sum() / eventCount,
         (double) shuffledBytes / eventCount,
         outputRowCount);
-  }
-
-  /** Encodes {@code events} as a producer does, with their timestamps in microseconds. */
-  static byte[] encodeEvents(Batch events) {
-    List<Field> fields =
-        events.columns().stream()
-            .map(
-                column ->
-                    Field.of(
-                        "",
-                        column.type().isTimestamp() ? FieldType.TIMESTAMP_MICROS : column.type()))
-            .toList();
-    return BatchCodec.encode(Timestamps.convertPrecisions(new Schema(fields), events));
   }
 }

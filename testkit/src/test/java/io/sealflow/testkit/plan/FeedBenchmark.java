@@ -1,10 +1,14 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.api.Schema;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.topology.Feed;
@@ -46,8 +50,7 @@ public final class FeedBenchmark {
         new FeedBenchmark(
             new PipelineCompiler()
                 .compile(Bundles.create(workload.getFiles(), List.of(), options)));
-    List<List<byte[]>> spans =
-        generateSpans(workload.getSource(Workload.CARD_EVENTS), Integer.parseInt(arguments[2]));
+    List<List<byte[]>> spans = generateSpans(workload, Integer.parseInt(arguments[2]));
     Map<String, Long> fastestNanos = new TreeMap<>();
     for (int round = Integer.parseInt(arguments[1]); round > 0; round--) {
       benchmark.runRound(spans);
@@ -67,7 +70,9 @@ public final class FeedBenchmark {
                 name));
   }
 
-  private static List<List<byte[]>> generateSpans(SourceLoad load, int spanRowCount) {
+  private static List<List<byte[]>> generateSpans(Workload workload, int spanRowCount) {
+    SourceLoad load = workload.getSource(Workload.CARD_EVENTS);
+    Schema schema = workload.getPipeline().getSource(Workload.CARD_EVENTS).sentSchema();
     List<List<byte[]>> spans = new ArrayList<>();
     int rowCount = spanRowCount;
     for (long nanos = 0; nanos < LOAD_MILLIS * 1_000_000; nanos += BATCH_NANOS) {
@@ -78,9 +83,8 @@ public final class FeedBenchmark {
         }
         long from = load.countSequences(producer, nanos);
         long to = load.countSequences(producer, nanos + BATCH_NANOS);
-        spans
-            .getLast()
-            .add(EngineBenchmark.encodeEvents(load.generateEvents(producer, from, to).batch()));
+        Batch events = load.generateEvents(producer, from, to).batch();
+        spans.getLast().add(BatchCodec.encode(Timestamps.convertPrecisions(schema, events)));
         rowCount += (int) (to - from);
       }
     }
