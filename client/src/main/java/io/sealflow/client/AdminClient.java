@@ -19,6 +19,7 @@ import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.HealthRequests;
+import io.sealflow.protocol.control.MembershipRequests;
 import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
@@ -238,6 +239,15 @@ public final class AdminClient {
    */
   public CompletableFuture<Done> removeObsoleteProducers(String source, String producer) {
     return sendCall(new ProducerRequests.RemoveObsoleteProducers(source, producer));
+  }
+
+  /**
+   * For a gateway; see {@link MembershipRequests.WithdrawJoin}. Returns whether the name is no
+   * member.
+   */
+  public CompletableFuture<Boolean> withdrawJoin(String source, String producer, long sessionId) {
+    return sendCall(new MembershipRequests.WithdrawJoin(source, producer, sessionId))
+        .thenApply(membership -> !membership.isMember());
   }
 
   /** Adds a member. Nothing more closes until it seals. */

@@ -294,6 +294,7 @@ class GatewayLimitsTest {
         .isFalse();
 
     pipeline.openProducers("timed", 4);
+    pipeline.client.getAdminClient().addProducer("timed", "live").join();
     assertThat(admin.post(producers + "live/seal", "{\"before\":\"2200-01-01T00:00:00Z\"}").body())
         .contains("SEAL_REFUSED");
     pipeline.client.openProducer(ProducerOptions.of("timed", "crashed")).join().abort();

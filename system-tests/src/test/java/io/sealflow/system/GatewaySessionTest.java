@@ -2,11 +2,13 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.system.GatewayClient.Reply;
 import io.sealflow.system.GatewayClient.SessionPaths;
 import java.nio.file.Path;
@@ -40,7 +42,11 @@ class GatewaySessionTest {
           derived: {second: "window(time, '1s')"}
           seal: [second]
           session_timeout: never
-      sinks: [events]
+        sealed:
+          fields: {producer: string, id: int64, time: timestamp}
+          seal: [time]
+          producers: 0
+      sinks: [events, sealed]
       """;
   private static final String SEAL = "{\"before\": \"2026-01-01T00:00:00Z\"}";
   private static final long EVENT_MILLIS = 1_800_000_000_000L;
@@ -190,6 +196,33 @@ class GatewaySessionTest {
     assertThat(first.post(tokenless.events() + 4, csv).body())
         .as("a header under a used number")
         .startsWith("{\"saved\":1,");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /events?first_sequence=0 | {"producer": "", "id": "text", "time": 0} | 422
+          /events?first_sequence=0 | {"producer": "", "id": 1, "time": 1700000000000} | 409
+          /seal | {"before": "2200-01-01T00:00:00Z"} | 422
+          /seal | {"before": "2020-01-01T00:00:00Z"} | 200
+          """)
+  void requestThatSavesNothingAddsNoMember(String suffix, String body, int status)
+      throws Exception {
+    AdminClient admin = pipeline.client.getAdminClient();
+    String path = "/v1/sources/sealed/producers/" + name;
+    admin.sealSource("sealed", SealMap.ofAllKeys(1_750_000_000_000L)).join();
+
+    Reply reply = first.post(path + suffix, body);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(status);
+    assertThat(admin.describeProducer("sealed", name).join().isMember()).isFalse();
+
+    assertThat(first.post(path + "/events?first_sequence=1", formatEvents("1")).status())
+        .isEqualTo(200);
+    second.post(path + suffix, body);
+    assertThat(admin.describeProducer("sealed", name).join().isMember()).isTrue();
+    admin.removeProducer("sealed", name).join();
   }
 
   private void assertRefused(SessionPaths session, String expectedCode) throws Exception {

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * starve those with credit.
  */
 final class EventPermits {
+  /** The work that needs a permit. */
+  interface Task {
+    void run() throws IOException;
+  }
+
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   /**
@@ -44,14 +49,13 @@ final class EventPermits {
    *
    * @param unreservedBytes the size of its decoded records, unless another pool accounts for them
    */
-  void runWithPermit(
-      Request request, Producer producer, long unreservedBytes, ProducerSessions.Task task)
+  void runWithPermit(Request request, Producer producer, long unreservedBytes, Task task)
       throws IOException {
     PermitHolder holder =
         new PermitHolder(request, producer, unreservedBytes, permits.acquirePermit());
     try {
       awaitCredit(producer, holder);
-      runPreemptibly(producer, holder, task);
+      runPreemptibly(holder, task);
     } finally {
       holder.close();
     }
@@ -78,8 +82,7 @@ final class EventPermits {
     }
   }
 
-  private void runPreemptibly(Producer producer, PermitHolder holder, ProducerSessions.Task task)
-      throws IOException {
+  private void runPreemptibly(PermitHolder holder, Task task) throws IOException {
     var poll =
         scheduler.scheduleWithFixedDelay(
             holder::checkBackpressure,
@@ -87,7 +90,7 @@ final class EventPermits {
             POLL_PERIOD.toNanos(),
             TimeUnit.NANOSECONDS);
     try {
-      task.run(producer);
+      task.run();
     } finally {
       poll.cancel(false);
     }

@@ -58,6 +58,10 @@ final class EventsOutcome {
     return outcome;
   }
 
+  boolean hasSavedRecord() {
+    return sender.getSavedCount() > 0;
+  }
+
   void sendResponse(Request request) throws IOException {
     Map<String, Object> body = new LinkedHashMap<>();
     int status = 200;

@@ -81,7 +81,7 @@ final class ProducerEndpoints {
         sourceName,
         name,
         new SessionStart.ProxiedOpening(previousEpoch == ABSENT ? null : previousEpoch),
-        producer -> {
+        (producer, _) -> {
           Map<String, Object> body = describeProgress(producer);
           body.put("epoch", producer.getSessionToken().epoch());
           body.put("session", producer.getSessionToken().toString());
@@ -117,11 +117,19 @@ final class ProducerEndpoints {
         sourceName,
         name,
         start,
-        producer -> {
+        (producer, withdrawal) -> {
           long before = seal.parseTime(producer.getSource());
+          SealMap previous = producer.getSealedRegion();
           (ranges == null ? producer.seal(before) : producer.seal(ranges, before)).join();
+          if (producer.getSealedRegion().equals(previous) && !isDeclared(source, name)) {
+            withdrawal.run();
+          }
           request.sendJson(200, describeProgress(producer));
         });
+  }
+
+  private static boolean isDeclared(Source source, String name) {
+    return source.listProducerGroups().stream().anyMatch(group -> group.members().contains(name));
   }
 
   void saveEvents(Request request, String sourceName, String name) throws IOException {
@@ -143,7 +151,7 @@ final class ProducerEndpoints {
         sourceName,
         name,
         start,
-        producer -> {
+        (producer, withdrawal) -> {
           // The local metadata may have missed a replacement that the session knows.
           Source current = producer.getSource();
           boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
@@ -155,9 +163,13 @@ final class ProducerEndpoints {
               request,
               producer,
               unreservedBytes,
-              _ -> {
+              () -> {
                 request.checkCredential();
-                EventsOutcome.sendRecords(records, producer, firstSequence).sendResponse(request);
+                EventsOutcome outcome = EventsOutcome.sendRecords(records, producer, firstSequence);
+                if (!outcome.hasSavedRecord()) {
+                  withdrawal.run();
+                }
+                outcome.sendResponse(request);
               });
         });
   }

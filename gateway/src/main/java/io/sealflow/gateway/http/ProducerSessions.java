@@ -26,7 +26,11 @@ final class ProducerSessions {
 
   /** The work of one request. */
   interface Task {
-    void run(Producer producer) throws IOException;
+    /**
+     * A task that saves nothing must run {@code withdrawal} before it responds, so that it adds no
+     * member.
+     */
+    void run(Producer producer, Runnable withdrawal) throws IOException;
   }
 
   private record Name(String source, String producer) {}
@@ -102,13 +106,14 @@ final class ProducerSessions {
       if (held != null
           && start instanceof SessionStart.Continuation continuation
           && continuation.matches(held.getSessionToken())
-          && runUnlessFenced(request, session, held, task)) {
+          && runUnlessFenced(request, session, held, task, () -> {})) {
         return;
       }
       Producer opened = openProducer(request, key, start);
       session.end();
       session.producer = opened;
-      if (!runUnlessFenced(request, session, opened, task)) {
+      if (!runUnlessFenced(
+          request, session, opened, task, () -> withdrawJoin(key, session, opened))) {
         throw new ProducerException(
             ProducerException.Code.OUTCOME_UNKNOWN,
             "another gateway or client has taken over the producer during the request; repeat the request");
@@ -153,20 +158,41 @@ final class ProducerSessions {
     }
   }
 
+  /** Undoes the join of {@code producer}, if the name was no member before this request. */
+  private void withdrawJoin(Name name, Session session, Producer producer) {
+    // Without an answer the session ends too, so that the source's timeout starts.
+    if (client
+        .getAdminClient()
+        .withdrawJoin(name.source, name.producer, producer.getSessionId())
+        .exceptionally(_ -> true)
+        .join()) {
+      session.end();
+    }
+  }
+
   /** Returns false, after ending the session, if another session has fenced {@code producer}. */
   private static boolean runUnlessFenced(
-      Request request, Session session, Producer producer, Task task) throws IOException {
+      Request request, Session session, Producer producer, Task task, Runnable withdrawal)
+      throws IOException {
+    long lastSequence = producer.getLastSavedSequence();
     try {
       request.checkCredential();
-      task.run(producer);
+      task.run(producer, withdrawal);
       return true;
     } catch (CompletionException | ProducerException failure) {
-      if (findCode(failure) != ProducerException.Code.SEAL_REFUSED) {
+      if (findCode(failure) == ProducerException.Code.SEAL_REFUSED) {
+        withdrawal.run();
+      } else {
         // The retry then opens a session, which learns what has been saved.
         session.end();
       }
       if (findCode(failure) == ProducerException.Code.PRODUCER_FENCED) {
         return false;
+      }
+      throw failure;
+    } catch (IOException | RuntimeException failure) {
+      if (producer.getLastSavedSequence() == lastSequence) {
+        withdrawal.run();
       }
       throw failure;
     }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ImportStart {
   /** The producers of the old prefix have no session timeout, and would hold every window open. */
   static final String NEW_PREFIX_ADVICE =
-      "start the import with another --producer-prefix, and then remove the old producers with"
-          + " `sealflow producers remove`";
+      "start the import with another --producer-prefix, and replace the old producers: change the"
+          + " prefix of their group with `sealflow deploy --replace`, or run `sealflow producers remove`";
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 

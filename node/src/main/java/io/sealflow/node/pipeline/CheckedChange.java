@@ -199,11 +199,8 @@ public record CheckedChange(
             "Source %s gains the optional fields %s. They follow the existing fields in a producer's schema."
                 .formatted(source.name(), fields.subList(previousCount, fields.size())));
       }
-      if (!declared.initialProducers().equals(source.initialProducers())) {
-        lines.add(
-            "Source %s keeps its present producers; 'sealflow producers' changes them."
-                .formatted(source.name()));
-      }
+      ProducerChanges.describeChanges(
+          versions.topology().sources().get(id), declared, source, lines);
     }
     activeIds.stream()
         .filter(id -> !next.version().sources().contains(id))
