@@ -53,6 +53,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--replace", description = "Replace the pipeline throughout the faults.")
   private boolean replaces;
 
+  @Option(names = "--poison", description = "Add poison records, skips and corrected jars.")
+  private boolean hasPoisonRecords;
+
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
@@ -65,8 +68,10 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    seeds =
-        seedRanges.stream()
+    if (replaces && hasPoisonRecords) {
+ throw new CommandException(ExitStatus.USAGE, "--replace and --poison exclude each other");
+ }
+ seeds = seedRanges.stream()
             .map(SimulateCommand::parseRange)
             .reduce(LongStream.empty(), LongStream::concat)
             .iterator();
@@ -103,8 +108,13 @@ final class SimulateCommand implements Callable<Integer> {
   private void runSeeds() {
     SeedRunner runner = new SeedRunner(isTracing);
     for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
-      recordResult(runner.runSeed(seed.getAsLong(), replaces));
+      recordResult(runner.runSeed(seed.getAsLong(), getScenario())); } }
+
+  private SeedRunner.Scenario getScenario() {
+    if (hasPoisonRecords) {
+      return SeedRunner.Scenario.POISON_RECORDS;
     }
+    return replaces ? SeedRunner.Scenario.REPLACEMENTS : SeedRunner.Scenario.FAULTS;
   }
 
   private synchronized OptionalLong takeSeed() {

@@ -123,24 +123,39 @@ final class ClusterSimulation {
     waitUntil("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
   }
 
+  /** Waits until the consumers have read every sink to its end, and returns one of them. */
+  SinkReader waitUntilRead() {
+    List<LogPosition> ends = waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
+    workload.getReaders().forEach(reader -> waitUntil("the end of the sinks", () -> reader.hasReached(ends)));
+    return workload.getReaders().getFirst();
+  }
+
   /** Waits for the end of every sink, and checks what the consumers have read. */
   void checkOutputs() {
-    List<LogPosition> ends =
-        waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
+    checkOutputs(() -> {}, () -> {});
+  }
+
+  /** As {@link #checkOutputs()}, with actions before and after each run of the oracle. */
+  void checkOutputs(Runnable beforeOracle, Runnable afterOracle) {
+    waitUntilRead();
     for (SinkReader reader : workload.getReaders()) {
-      waitUntil("the end of the sinks", () -> reader.hasReached(ends));
+      beforeOracle.run();
       checker.checkFinalOutput(reader.getRows());
+      afterOracle.run();
     }
     checkReplicas();
   }
 
-  void runFaultRound(boolean losesNode) {
+  /** Injects one round of faults, and heals them. */
+  void injectFaults(boolean losesNode) {
     RandomGenerator random = simulation.getRandom();
     faults.startFaults(losesNode);
-    simulation.runFor(
-        Duration.ofMillis(random.nextInt(2000, random.nextInt(8) == 0 ? 25_000 : 9000)));
+    simulation.runFor(Duration.ofMillis(random.nextInt(2000, random.nextInt(8) == 0 ? 25_000 : 9000)));
     faults.healFaults();
+  }
 
+  void runFaultRound(boolean losesNode) {
+    injectFaults(losesNode);
     waitUntil("an operator's call", () -> !workload.hasPendingOperatorCall());
     long healedMillis = workload.getEventTimeMillis();
     waitUntil("a new total", () -> hasRowAfter(SimulatedPipeline.TOTALS, healedMillis));

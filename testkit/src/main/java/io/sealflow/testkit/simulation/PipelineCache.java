@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.engine.PipelineCompiler;
@@ -12,7 +13,7 @@ import java.util.Map;
 /** Plans and compiles each simulated pipeline once for many seeds. It belongs to one thread. */
 final class PipelineCache implements CompiledPipeline.Compiler {
   private final Map<SimulatedPipeline.Variant, SimulatedPipeline> pipelines = new HashMap<>();
-  private final Map<List<String>, CompiledPipeline> compiled = new HashMap<>();
+  private final Map<List<Object>, CompiledPipeline> compiled = new HashMap<>();
 
   SimulatedPipeline getPipeline(SimulatedPipeline.Variant variant) {
     return pipelines.computeIfAbsent(variant, SimulatedPipeline::compile);
@@ -21,7 +22,7 @@ final class PipelineCache implements CompiledPipeline.Compiler {
   @Override
   public CompiledPipeline compile(Bundle bundle) {
     return compiled.computeIfAbsent(
-        List.of(bundle.pipelineText(), requireNonNull(bundle.plan())),
+        List.of(bundle.pipelineText(), requireNonNull(bundle.plan()), bundle.jars().stream().map(ByteBuffer::wrap).toList()),
         _ -> new PipelineCompiler().compile(bundle));
   }
 }

@@ -65,7 +65,11 @@ final class Replacer {
 
   /** Makes one attempt, which the cluster cancels after {@code timeout}. */
   CompletableFuture<PipelineVersion> replacePipeline(Duration timeout) {
-    variant = variant.drawReplacement(random);
+    return replacePipeline(variant.drawReplacement(random), timeout);
+  }
+
+  CompletableFuture<PipelineVersion> replacePipeline(SimulatedPipeline.Variant next, Duration timeout) {
+    variant = next;
     LOGGER.debug("Replacing the pipeline by {}", variant);
     Bundle bundle = pipelines.getPipeline(variant).bundle();
     return replacements
@@ -95,25 +99,23 @@ final class Replacer {
           if (isActive) {
             attempt =
                 replacePipeline(Duration.ofMillis(random.nextInt(100, 8000)))
-                    .whenComplete((_, failure) -> finishAttempt(failure));
+                    .whenComplete((_, failure) -> finishCall(failure, this::scheduleAttempt));
           }
         });
   }
 
-  /** Under faults, the cluster may cancel an attempt or not answer. Any other failure is a bug. */
-  private void finishAttempt(@Nullable Throwable failure) {
-    LOGGER.debug(
-        "The replacement has ended: {}", failure == null ? "activated" : failure.getMessage());
+  /** Under faults, the cluster may refuse a call or not answer. Any other failure is a bug. */
+  void finishCall(@Nullable Throwable failure, Runnable next) {
+    LOGGER.debug("The call has ended: {}", failure == null ? "accepted" : failure.getMessage());
     if (failure == null
         || (failure.getCause() instanceof ControlException refusal
             && (refusal.getCode() == ControlException.Code.CONFLICT
-                || refusal.getCode() == ControlException.Code.UNAVAILABLE))) {
-      scheduleAttempt();
+                || refusal.getCode() == ControlException.Code.UNAVAILABLE))) { next.run();
     } else {
       simulation.schedule(
           Duration.ZERO,
           () -> {
-            throw new AssertionError("a replacement has failed", failure);
+            throw new AssertionError("an operator's call has failed: " + failure, failure);
           });
     }
   }

@@ -26,6 +26,15 @@ public final class SeedRunner {
       Map<Fault, Long> faultCounts,
       Set<Replacement.Phase> faultedPhases) {}
 
+  /** What happens besides the faults. */
+  public enum Scenario {
+    FAULTS,
+    /** See {@link ReplacementScenario}. */
+    REPLACEMENTS,
+    /** See {@link PoisonScenario}. */
+    POISON_RECORDS
+  }
+
   private final PipelineCache pipelines = new PipelineCache();
   private final boolean isTracing;
 
@@ -35,28 +44,28 @@ public final class SeedRunner {
   }
 
   public Result runSeed(long seed) {
-    return runSeed(seed, false);
+    return runSeed(seed, Scenario.FAULTS);
   }
 
-  /** With {@code replaces}, an operator replaces the pipeline throughout the faults. */
-  public Result runSeed(long seed, boolean replaces) {
-    Simulation simulation = new Simulation(seed);
+  public Result runSeed(long seed, Scenario kind) {
+Simulation simulation = new Simulation(seed);
     if (isTracing) {
       simulation.enableTracing();
       LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
-    SimulatedPipeline pipeline =
-        pipelines.getPipeline(SimulatedPipeline.Variant.draw(simulation.getRandom()));
-    Throwable failure = null;
+    SimulatedPipeline.Variant variant = SimulatedPipeline.Variant.draw(simulation.getRandom());
+Throwable failure = null;
     Map<Fault, Long> faultCounts = Map.of();
     Set<Replacement.Phase> faultedPhases = Set.of();
     try {
-      if (replaces) {
-        ReplacementScenario scenario = new ReplacementScenario(simulation, pipelines, pipeline);
+      if (kind == Scenario.POISON_RECORDS) {
+ faultCounts = new PoisonScenario(simulation, pipelines, variant).runScenario();
+ } else if (kind == Scenario.REPLACEMENTS) {
+        ReplacementScenario scenario = new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
         faultCounts = scenario.runScenario();
         faultedPhases = scenario.getFaultedPhases();
       } else {
-        faultCounts = new ClusterSimulation(simulation, pipelines, pipeline).runScenario();
+        faultCounts = new ClusterSimulation(simulation, pipelines, pipelines.getPipeline(variant)).runScenario();
       }
     } catch (AssertionError | RuntimeException error) {
       failure = error;

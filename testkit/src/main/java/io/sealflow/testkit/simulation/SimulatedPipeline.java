@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.engine.PipelineCompiler;
@@ -21,9 +22,10 @@ record SimulatedPipeline(
    * @param hasSecondSource adds a join, whose steps concern two sources
    * @param hasOrder adds a global sequence, and a sealed aggregate of it
    * @param hasCycle adds a cycle through the written output of a stage
-   * @param hasCustomComponent adds {@link OrderDigest}
+   * @param hasCustomComponent adds {@link OrderDigest} and {@link IdleSessions}
    * @param hasStrings adds state with string keys, some of it released by prefix
    * @param hasAddedComponents adds {@link #ADDED_TOTALS}
+   * @param jarRelease if not 0, adds {@link PoisonPipeline} with this release of its jar
    */
   record Variant(
       boolean hasSecondSource,
@@ -33,7 +35,7 @@ record SimulatedPipeline(
       boolean hasStrings,
       int shardCount,
       boolean combines,
-      boolean hasAddedComponents) {
+      boolean hasAddedComponents, int jarRelease) {
     /** Creates a variant for a first deployment. */
     Variant(
         boolean hasSecondSource,
@@ -50,8 +52,11 @@ record SimulatedPipeline(
           hasCustomComponent,
           hasStrings,
           shardCount,
-          combines,
-          false);
+          combines, false, 0); }
+
+    /** Returns a variant with the shards of this one, whose only custom components are fallible. */
+    Variant withJarRelease(int release) {
+      return new Variant(false, false, false, false, false, shardCount, combines, false, release);
     }
 
     static Variant draw(RandomGenerator random) {
@@ -75,7 +80,7 @@ record SimulatedPipeline(
           hasStrings,
           random.nextInt(1, 5),
           random.nextBoolean(),
-          hasAddedComponents || random.nextBoolean());
+          hasAddedComponents || random.nextBoolean(), jarRelease);
     }
   }
 
@@ -177,6 +182,16 @@ record SimulatedPipeline(
           paths:
             - {from: events, to: digests, label: OW, gate: [key, period],
                preserves: [key, period], final: true}
+        idle_sessions:
+          type: custom
+          class: io.sealflow.testkit.simulation.IdleSessions
+          inputs: {events: events}
+          order_by: [event_time, event_id]
+          release: prefix
+          outputs:
+            sessions: {key: int64, event_time: timestamp, digest: int64}
+          paths:
+            - {from: events, to: sessions, label: OW, gate: [key], preserves: [key, event_time]}
       """;
   private static final String STRING_COMPONENTS =
       """
@@ -217,8 +232,7 @@ record SimulatedPipeline(
   static SimulatedPipeline compile(Variant variant) {
     String text = createText(variant);
     Bundle bundle =
-        Bundles.create(
-            text,
+        Bundles.create(new PipelineFiles("pipeline.yaml", text, Map.of()), variant.jarRelease() == 0 ? List.of() : List.of(FallibleComponent.createJar(variant.jarRelease())),
             Map.of(
                 PlannerOptions.SHARDS,
                 String.valueOf(variant.shardCount()),
@@ -246,11 +260,17 @@ record SimulatedPipeline(
         + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
-        + "sinks: [events, totals, holds, overdrafts, period_totals, seen"
+        + (variant.jarRelease() > 0 ? PoisonPipeline.createComponents() : "")
+ + createSinks(variant);
+}
+
+ private static String createSinks(Variant variant) {
+ return "sinks: [events, totals, holds, overdrafts, period_totals, seen"
+ + (variant.jarRelease() > 0 ? PoisonPipeline.createSinks() : "")
         + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
         + (variant.hasAddedComponents() ? ", added_totals" : "")
         + (variant.hasCycle() ? ", reached" : "")
-        + (variant.hasCustomComponent() ? ", order_digest.digests" : "")
+        + (variant.hasCustomComponent() ? ", order_digest.digests, idle_sessions.sessions" : "")
         + (variant.hasSecondSource() ? ", captures, last_captures, unmatched" : "")
         + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");
   }

@@ -18,7 +18,7 @@ class ReplacementSimulationTest {
     List<SeedRunner.Result> results =
         LongStream.rangeClosed(1, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> runners.get().runSeed(seed, true))
+            .mapToObj(seed -> runners.get().runSeed(seed, SeedRunner.Scenario.REPLACEMENTS))
             .toList();
 
     assertThat(results).filteredOn(result -> result.failure() != null).isEmpty();

@@ -1,5 +1,6 @@
 package io.sealflow.worker.poison;
 
+import java.util.stream.Collectors;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
@@ -408,16 +409,14 @@ public final class PoisonRecords {
           .formatted(failure.message(), failure.record().getId(), retry);
     }
     String cause = "%s (record id %s)".formatted(failure.message(), failure.record().getId());
+    // A verification omits all records that have failed, and does not tell which one was missing.
+    String processed =
+        file.getContents().otherRecords().stream().map(other -> " or " + other.description()).collect(Collectors.joining("", "has processed it", " before"));
     if (committed != null) {
-      return "%s. The shard has processed it before, so %s".formatted(cause, retry);
+      return "%s. The shard %s, so %s".formatted(cause, processed, retry);
     }
     return "%s. %s, so deploy a corrected jar that reproduces that output with --replace, or %s"
-        .formatted(
-            cause,
-            failure.isFirstAttempt()
-                ? "A skip would also apply to an equal record that may have been delivered"
-                : "This replica has processed it before",
-            retry);
+        .formatted(cause, failure.isFirstAttempt() ? "A skip would also apply to an equal record that may have been delivered" : "This replica " + processed, retry);
   }
 
   private @Nullable Failure getFailure() {

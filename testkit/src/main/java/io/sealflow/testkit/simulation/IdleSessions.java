@@ -1,0 +1,48 @@
+package io.sealflow.testkit.simulation;
+
+import io.sealflow.api.Configuration;
+import io.sealflow.api.InputField;
+import io.sealflow.api.LongSlot;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
+import io.sealflow.api.Component;
+import io.sealflow.api.Output;
+
+/** A custom component that digests a key's records, and emits the digest when the key is idle. */
+@SuppressWarnings("NullAway.Init") // configure assigns the handles.
+public final class IdleSessions implements Component {
+  private static final long IDLE_MILLIS = 150;
+
+  private InputField eventId;
+  private InputField eventTime;
+  private LongSlot digest;
+  private Output sessions;
+
+  @Override
+  public void configure(Configuration configuration) {
+    configuration.enableTimers();
+    eventId = configuration.getInput("events").getField("event_id");
+    eventTime = configuration.getInput("events").getField("event_time");
+    digest = configuration.declareLong();
+    sessions = configuration.getOutput("sessions");
+  }
+
+  @Override
+  public void onRecord(Row row, State state) {
+    state.setLong(digest, 31 * state.getLong(digest) + row.getLong(eventId));
+    state.setTimer(row.getLong(eventTime) + IDLE_MILLIS);
+  }
+
+  /** An even digest starts a chain of timers, which a record may interrupt. */
+  @Override
+  public void onTimer(long timeMillis, State state) {
+    long value = state.getLong(digest);
+    sessions.setLong(sessions.getField("digest"), value).emit();
+    if (value % 2 == 0 && value != 0) {
+      state.setLong(digest, value / 2);
+      state.setTimer(timeMillis + IDLE_MILLIS);
+    } else {
+      state.clear();
+    }
+  }
+}
