@@ -57,6 +57,7 @@ The directed tests passed before `simulate --poison` existed. Its first 900 seed
 | A false "not deterministic" | Replicas at one frontier differ while a single skip is pending |
 | A false mismatch of a computed log | Votes from before and after a decision were compared |
 | A corrected shard never resumed | Its last valid replica needed a vote to reach the switch point, and the others accepted only a checkpoint beyond it |
+| With one worker down, only one replica stopped | The other ran out of credit before the record, because nothing confirmed its rows |
 | `deploy --replace` never returned | The rebuild of a lone replica counted as progress |
 
 ## Fusing custom components again

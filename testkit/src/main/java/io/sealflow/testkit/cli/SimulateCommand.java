@@ -69,9 +69,10 @@ final class SimulateCommand implements Callable<Integer> {
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
     if (replaces && hasPoisonRecords) {
- throw new CommandException(ExitStatus.USAGE, "--replace and --poison exclude each other");
- }
- seeds = seedRanges.stream()
+      throw new CommandException(ExitStatus.USAGE, "--replace and --poison exclude each other");
+    }
+    seeds =
+        seedRanges.stream()
             .map(SimulateCommand::parseRange)
             .reduce(LongStream.empty(), LongStream::concat)
             .iterator();
@@ -108,7 +109,9 @@ final class SimulateCommand implements Callable<Integer> {
   private void runSeeds() {
     SeedRunner runner = new SeedRunner(isTracing);
     for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
-      recordResult(runner.runSeed(seed.getAsLong(), getScenario())); } }
+      recordResult(runner.runSeed(seed.getAsLong(), getScenario()));
+    }
+  }
 
   private SeedRunner.Scenario getScenario() {
     if (hasPoisonRecords) {

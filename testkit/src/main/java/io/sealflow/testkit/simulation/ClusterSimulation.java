@@ -125,8 +125,11 @@ final class ClusterSimulation {
 
   /** Waits until the consumers have read every sink to its end, and returns one of them. */
   SinkReader waitUntilRead() {
-    List<LogPosition> ends = waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
-    workload.getReaders().forEach(reader -> waitUntil("the end of the sinks", () -> reader.hasReached(ends)));
+    List<LogPosition> ends =
+        waitFor("the drain", workload.getAdmin().waitUntilDrained(PROGRESS_TIMEOUT.dividedBy(2)));
+    workload
+        .getReaders()
+        .forEach(reader -> waitUntil("the end of the sinks", () -> reader.hasReached(ends)));
     return workload.getReaders().getFirst();
   }
 
@@ -150,7 +153,8 @@ final class ClusterSimulation {
   void injectFaults(boolean losesNode) {
     RandomGenerator random = simulation.getRandom();
     faults.startFaults(losesNode);
-    simulation.runFor(Duration.ofMillis(random.nextInt(2000, random.nextInt(8) == 0 ? 25_000 : 9000)));
+    simulation.runFor(
+        Duration.ofMillis(random.nextInt(2000, random.nextInt(8) == 0 ? 25_000 : 9000)));
     faults.healFaults();
   }
 

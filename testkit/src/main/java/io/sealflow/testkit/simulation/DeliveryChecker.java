@@ -45,7 +45,8 @@ final class DeliveryChecker {
 
   /** Compares a reader's complete output with the producers' outcomes and with the oracle. */
   void checkFinalOutput(Map<String, List<Tuple>> sinks) {
-    Oracle oracle = new Oracle(pipeline.analysis(), ComponentJars.createClassLoader(pipeline.bundle().jars()));
+    Oracle oracle =
+        new Oracle(pipeline.analysis(), ComponentJars.createClassLoader(pipeline.bundle().jars()));
     for (String source : inputs.stream().map(input -> input.source).distinct().toList()) {
       int[] sentFields = IntStream.range(0, EVENT_FIELD_COUNT).toArray();
       List<Tuple> events =

@@ -1,15 +1,20 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
+import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,11 +22,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import java.lang.classfile.ClassBuilder;
-import java.lang.constant.ConstantDescs;
-import io.sealflow.api.Component;
-import io.sealflow.api.Input;
-import io.sealflow.api.Output;
 
 /**
  * A custom component for each way of taking input, which its parameter {@code style} selects. Each
@@ -31,7 +31,9 @@ import io.sealflow.api.Output;
 public abstract class FallibleComponent implements Component {
   /** Decides about callbacks. */
   interface Hook {
-    /** Throws if the callback fails. {@code token} is that of the record, or of the timer's last. */
+    /**
+     * Throws if the callback fails. {@code token} is that of the record, or of the timer's last.
+     */
     void checkCallback(Call call, long token, int release);
   }
 
@@ -96,7 +98,9 @@ public abstract class FallibleComponent implements Component {
 
   @Override
   public void onTimer(long timeMillis, State state) {
-    HOOK.get().checkCallback(new Call(style, true, state.getLong(lastKey)), state.getLong(lastToken), release);
+    HOOK.get()
+        .checkCallback(
+            new Call(style, true, state.getLong(lastKey)), state.getLong(lastToken), release);
     emitValue(updateDigest(state, 31, timeMillis), 0);
   }
 
@@ -111,7 +115,9 @@ public abstract class FallibleComponent implements Component {
   }
 
   private void emitValue(long value, int emittedRelease) {
-    out.setLong(out.getField("value"), value).setLong(out.getField("release"), emittedRelease).emit();
+    out.setLong(out.getField("value"), value)
+        .setLong(out.getField("release"), emittedRelease)
+        .emit();
   }
 
   /** Returns a jar whose class {@link #CLASS_NAME} is this component with {@code release}. */
@@ -120,8 +126,16 @@ public abstract class FallibleComponent implements Component {
     MethodTypeDesc parentConstructor = MethodTypeDesc.ofDescriptor("(I)V");
     Consumer<ClassBuilder> builder =
         type ->
-            type.withSuperclass(parent).withMethodBody(ConstantDescs.INIT_NAME, ConstantDescs.MTD_void, ClassFile.ACC_PUBLIC,
-                code -> code.aload(0).loadConstant(release).invokespecial(parent, ConstantDescs.INIT_NAME, parentConstructor).return_());
+            type.withSuperclass(parent)
+                .withMethodBody(
+                    ConstantDescs.INIT_NAME,
+                    ConstantDescs.MTD_void,
+                    ClassFile.ACC_PUBLIC,
+                    code ->
+                        code.aload(0)
+                            .loadConstant(release)
+                            .invokespecial(parent, ConstantDescs.INIT_NAME, parentConstructor)
+                            .return_());
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream jar = new ZipOutputStream(bytes)) {
       ZipEntry entry = new ZipEntry(CLASS_NAME.replace('.', '/') + ".class");

@@ -1,12 +1,12 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
 import io.sealflow.api.InputField;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
-import io.sealflow.api.Component;
-import io.sealflow.api.Output;
 
 /** A custom component that digests a key's records, and emits the digest when the key is idle. */
 @SuppressWarnings("NullAway.Init") // configure assigns the handles.

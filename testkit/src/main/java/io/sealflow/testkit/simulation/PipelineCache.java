@@ -1,11 +1,11 @@
 package io.sealflow.testkit.simulation;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.topology.Bundle;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,10 @@ final class PipelineCache implements CompiledPipeline.Compiler {
   @Override
   public CompiledPipeline compile(Bundle bundle) {
     return compiled.computeIfAbsent(
-        List.of(bundle.pipelineText(), requireNonNull(bundle.plan()), bundle.jars().stream().map(ByteBuffer::wrap).toList()),
+        List.of(
+            bundle.pipelineText(),
+            requireNonNull(bundle.plan()),
+            bundle.jars().stream().map(ByteBuffer::wrap).toList()),
         _ -> new PipelineCompiler().compile(bundle));
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+
 /** The part of a {@link SimulatedPipeline} with one {@link FallibleComponent} of each style. */
 final class PoisonPipeline {
   /** Tokens of {@code equal} repeat within a period. No seal covers the period of a query. */
@@ -75,12 +76,18 @@ final class PoisonPipeline {
 
   static String createComponents() {
     return DEFINITIONS.entrySet().stream()
-        .map(entry -> COMPONENT.replace("STYLE", entry.getKey()).replace("DEFINITION", entry.getValue().indent(4)))
+        .map(
+            entry ->
+                COMPONENT
+                    .replace("STYLE", entry.getKey())
+                    .replace("DEFINITION", entry.getValue().indent(4)))
         .collect(Collectors.joining("", INPUTS, ""));
   }
 
   /** Returns the names of the sinks, each after a comma. */
   static String createSinks() {
-    return DEFINITIONS.keySet().stream().map(style -> ", " + style + "_values").collect(Collectors.joining());
+    return DEFINITIONS.keySet().stream()
+        .map(style -> ", " + style + "_values")
+        .collect(Collectors.joining());
   }
 }

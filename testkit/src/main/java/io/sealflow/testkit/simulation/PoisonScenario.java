@@ -1,12 +1,12 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.metadata.PoisonDecisions;
-import java.util.function.Consumer;
 import io.sealflow.client.AdminClient;
 import io.sealflow.model.Pipeline;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
+import io.sealflow.testkit.simulation.FallibleComponent.Call;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,19 +16,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.sealflow.testkit.simulation.FallibleComponent.Call;
 
 /**
  * Makes callbacks exceed their limits under faults, while an operator skips their records, deploys
  * corrected jars and raises limits. The sinks must hold what the oracle computes if exactly the
  * callbacks in {@code errors} fail.
  *
- * <p>A permanent failure repeats on every replica, so its record is never delivered. A transient one
- * hits some runs, so replicas stop at different records, and at delivered ones.
+ * <p>A permanent failure repeats on every replica, so its record is never delivered. A transient
+ * one hits some runs, so replicas stop at different records, and at delivered ones.
  */
 final class PoisonScenario {
   private static final Logger LOGGER = LoggerFactory.getLogger(PoisonScenario.class);
@@ -40,9 +40,9 @@ final class PoisonScenario {
   private static final int MAX_FAILING_CALL_COUNT = 6;
 
   /** The time without faults after which the operator turns to the next remedy. */
- private static final Duration ESCALATION_DELAY = Duration.ofSeconds(20);
+  private static final Duration ESCALATION_DELAY = Duration.ofSeconds(20);
 
-/** The callbacks with one token. */
+  /** The callbacks with one token. */
   private record Subject(Call call, long token) {}
 
   private final Simulation simulation;
@@ -84,21 +84,29 @@ final class PoisonScenario {
     scheduleRound();
     run.injectFaults(random.nextInt(8) == 0);
     isInjecting = false;
- escalationNanos = simulation.getElapsedNanos() + ESCALATION_DELAY.toNanos();
+    escalationNanos = simulation.getElapsedNanos() + ESCALATION_DELAY.toNanos();
     quietRoundCount = 0;
     for (int count = 0; count < 300 && quietRoundCount < 15; count++) {
       simulation.runFor(Duration.ofSeconds(1));
     }
-    Promise.PROGRESS.require(quietRoundCount >= 15, () -> "no remedy ends " + run.waitFor("the status", admin.getStatus()).alarms());
+    Promise.PROGRESS.require(
+        quietRoundCount >= 15,
+        () -> "no remedy ends " + run.waitFor("the status", admin.getStatus()).alarms());
     run.finishInputs();
     List<Tuple> errors = run.waitUntilRead().getRows(Pipeline.ERRORS_SINK);
-    run.checkOutputs(() -> FallibleComponent.HOOK.set(createOracleHook(errors)), () -> FallibleComponent.HOOK.set(this::injectFailure));
+    run.checkOutputs(
+        () -> FallibleComponent.HOOK.set(createOracleHook(errors)),
+        () -> FallibleComponent.HOOK.set(this::injectFailure));
     return run.getFaults().getCounts();
   }
 
   /** Calls {@code listener} for every decision on every node. */
   void addDecisionListener(Consumer<PoisonDecisions.Decision> listener) {
-    run.addMetadataListener(change -> change.getUpdated(PoisonDecisions.class).forEach(shard -> listener.accept(shard.decisions().getLast())));
+    run.addMetadataListener(
+        change ->
+            change
+                .getUpdated(PoisonDecisions.class)
+                .forEach(shard -> listener.accept(shard.decisions().getLast())));
   }
 
   private void injectFailure(Call call, long token, int release) {
@@ -129,7 +137,8 @@ final class PoisonScenario {
     }
     return (call, token, _) -> {
       Subject subject = new Subject(call, token);
-      if ((permanentFailures.containsKey(subject) || transientFailures.contains(subject)) && skipped.remove(call)) {
+      if ((permanentFailures.containsKey(subject) || transientFailures.contains(subject))
+          && skipped.remove(call)) {
         throw new IllegalStateException("skipped");
       }
     };
@@ -137,7 +146,10 @@ final class PoisonScenario {
 
   private static Call parseCall(String component, String text) {
     Optional<String> token = findGroup(TOKEN, text);
-    return new Call(component, token.isEmpty(), Long.parseLong(token.or(() -> findGroup(KEY, text)).orElseThrow()));
+    return new Call(
+        component,
+        token.isEmpty(),
+        Long.parseLong(token.or(() -> findGroup(KEY, text)).orElseThrow()));
   }
 
   private static Optional<String> findGroup(Pattern pattern, String text) {
@@ -148,7 +160,11 @@ final class PoisonScenario {
     simulation.schedule(
         Duration.ofMillis(random.nextInt(500, 1500)),
         () -> {
-          var _ = admin.getStatus().thenCompose(this::applyRemedy).whenComplete((_, failure) -> replacer.finishCall(failure, this::scheduleRound));
+          var _ =
+              admin
+                  .getStatus()
+                  .thenCompose(this::applyRemedy)
+                  .whenComplete((_, failure) -> replacer.finishCall(failure, this::scheduleRound));
         });
   }
 
@@ -161,7 +177,7 @@ final class PoisonScenario {
     }
     boolean isSkipFutile = simulation.getElapsedNanos() > escalationNanos;
     boolean lacksMemory = alarms.stream().anyMatch(alarm -> alarm.contains("exceed the memory"));
- if (isSkipFutile && (lacksMemory || !transientFailures.isEmpty()) && !hasRaisedLimit) {
+    if (isSkipFutile && (lacksMemory || !transientFailures.isEmpty()) && !hasRaisedLimit) {
       LOGGER.debug("Raising the limit");
       hasRaisedLimit = true;
       escalationNanos = simulation.getElapsedNanos() + ESCALATION_DELAY.toNanos();
@@ -173,15 +189,23 @@ final class PoisonScenario {
       return replacer.replacePipeline(variant, REPLACEMENT_TIMEOUT);
     }
     return CompletableFuture.allOf(
-        alarms.stream().flatMap(alarm -> findGroup(SKIP_COMMAND, alarm).stream()).distinct().map(this::skipRecord).toArray(CompletableFuture<?>[]::new));
+        alarms.stream()
+            .flatMap(alarm -> findGroup(SKIP_COMMAND, alarm).stream())
+            .distinct()
+            .map(this::skipRecord)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** The replicas may have restarted since the status, so any refusal is allowed. */
   private CompletableFuture<?> skipRecord(String id) {
-    return admin.skipRecord(id).handle((_, failure) -> {
-      LOGGER.debug("Skipping {}: {}", id, failure == null ? "accepted" : failure.getMessage());
-      return id;
-    });
+    return admin
+        .skipRecord(id)
+        .handle(
+            (_, failure) -> {
+              LOGGER.debug(
+                  "Skipping {}: {}", id, failure == null ? "accepted" : failure.getMessage());
+              return id;
+            });
   }
 
   private void checkAlarm(String alarm) {

@@ -68,7 +68,8 @@ final class Replacer {
     return replacePipeline(variant.drawReplacement(random), timeout);
   }
 
-  CompletableFuture<PipelineVersion> replacePipeline(SimulatedPipeline.Variant next, Duration timeout) {
+  CompletableFuture<PipelineVersion> replacePipeline(
+      SimulatedPipeline.Variant next, Duration timeout) {
     variant = next;
     LOGGER.debug("Replacing the pipeline by {}", variant);
     Bundle bundle = pipelines.getPipeline(variant).bundle();
@@ -110,7 +111,8 @@ final class Replacer {
     if (failure == null
         || (failure.getCause() instanceof ControlException refusal
             && (refusal.getCode() == ControlException.Code.CONFLICT
-                || refusal.getCode() == ControlException.Code.UNAVAILABLE))) { next.run();
+                || refusal.getCode() == ControlException.Code.UNAVAILABLE))) {
+      next.run();
     } else {
       simulation.schedule(
           Duration.ZERO,

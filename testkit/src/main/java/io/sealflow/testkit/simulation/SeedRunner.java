@@ -48,24 +48,27 @@ public final class SeedRunner {
   }
 
   public Result runSeed(long seed, Scenario kind) {
-Simulation simulation = new Simulation(seed);
+    Simulation simulation = new Simulation(seed);
     if (isTracing) {
       simulation.enableTracing();
       LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
     SimulatedPipeline.Variant variant = SimulatedPipeline.Variant.draw(simulation.getRandom());
-Throwable failure = null;
+    Throwable failure = null;
     Map<Fault, Long> faultCounts = Map.of();
     Set<Replacement.Phase> faultedPhases = Set.of();
     try {
       if (kind == Scenario.POISON_RECORDS) {
- faultCounts = new PoisonScenario(simulation, pipelines, variant).runScenario();
- } else if (kind == Scenario.REPLACEMENTS) {
-        ReplacementScenario scenario = new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
+        faultCounts = new PoisonScenario(simulation, pipelines, variant).runScenario();
+      } else if (kind == Scenario.REPLACEMENTS) {
+        ReplacementScenario scenario =
+            new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
         faultCounts = scenario.runScenario();
         faultedPhases = scenario.getFaultedPhases();
       } else {
-        faultCounts = new ClusterSimulation(simulation, pipelines, pipelines.getPipeline(variant)).runScenario();
+        faultCounts =
+            new ClusterSimulation(simulation, pipelines, pipelines.getPipeline(variant))
+                .runScenario();
       }
     } catch (AssertionError | RuntimeException error) {
       failure = error;

@@ -43,7 +43,7 @@ final class SimulatedCluster {
   private final Map<Integer, NodeAssembly> assemblies = new TreeMap<>();
   private final JournalSettings journalSettings;
   private final boolean hasSeparateRoles;
- private WorkerSettings workerSettings;
+  private WorkerSettings workerSettings;
 
   /**
    * Starts a random layout.
@@ -68,7 +68,8 @@ final class SimulatedCluster {
       addSpecs(CONTROLLER_COUNT, NodeRole.values());
       addSpecs(random.nextInt(3), NodeRole.INGEST, NodeRole.WORKER);
     }
-    workerSettings = new WorkerSettings(
+    workerSettings =
+        new WorkerSettings(
             1L << random.nextInt(10, 22),
             Duration.ofMillis(random.nextInt(200, 3000)),
             1L << random.nextInt(8, 22),
@@ -148,8 +149,17 @@ final class SimulatedCluster {
 
   /** Restarts the running workers with ample memory and a longer timeout for callbacks. */
   void raiseLimits() {
-    workerSettings = new WorkerSettings(1L << 22, workerSettings.checkpointInterval(), workerSettings.orderBufferBytes(), workerSettings.maxPendingRows(), workerSettings.diskReserveBytes(), workerSettings.callbackTimeout().multipliedBy(2));
-getNodes(NodeRole.WORKER).stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::restart);
+    workerSettings =
+        new WorkerSettings(
+            1L << 22,
+            workerSettings.checkpointInterval(),
+            workerSettings.orderBufferBytes(),
+            workerSettings.maxPendingRows(),
+            workerSettings.diskReserveBytes(),
+            workerSettings.callbackTimeout().multipliedBy(2));
+    getNodes(NodeRole.WORKER).stream()
+        .filter(SimulatedNode::isRunning)
+        .forEach(SimulatedNode::restart);
   }
 
   InMemoryConsensusGroup getConsensus() {

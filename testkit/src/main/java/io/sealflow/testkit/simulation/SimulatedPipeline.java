@@ -1,9 +1,9 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
@@ -35,7 +35,8 @@ record SimulatedPipeline(
       boolean hasStrings,
       int shardCount,
       boolean combines,
-      boolean hasAddedComponents, int jarRelease) {
+      boolean hasAddedComponents,
+      int jarRelease) {
     /** Creates a variant for a first deployment. */
     Variant(
         boolean hasSecondSource,
@@ -52,7 +53,10 @@ record SimulatedPipeline(
           hasCustomComponent,
           hasStrings,
           shardCount,
-          combines, false, 0); }
+          combines,
+          false,
+          0);
+    }
 
     /** Returns a variant with the shards of this one, whose only custom components are fallible. */
     Variant withJarRelease(int release) {
@@ -80,7 +84,8 @@ record SimulatedPipeline(
           hasStrings,
           random.nextInt(1, 5),
           random.nextBoolean(),
-          hasAddedComponents || random.nextBoolean(), jarRelease);
+          hasAddedComponents || random.nextBoolean(),
+          jarRelease);
     }
   }
 
@@ -232,7 +237,11 @@ record SimulatedPipeline(
   static SimulatedPipeline compile(Variant variant) {
     String text = createText(variant);
     Bundle bundle =
-        Bundles.create(new PipelineFiles("pipeline.yaml", text, Map.of()), variant.jarRelease() == 0 ? List.of() : List.of(FallibleComponent.createJar(variant.jarRelease())),
+        Bundles.create(
+            new PipelineFiles("pipeline.yaml", text, Map.of()),
+            variant.jarRelease() == 0
+                ? List.of()
+                : List.of(FallibleComponent.createJar(variant.jarRelease())),
             Map.of(
                 PlannerOptions.SHARDS,
                 String.valueOf(variant.shardCount()),
@@ -261,12 +270,12 @@ record SimulatedPipeline(
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
         + (variant.jarRelease() > 0 ? PoisonPipeline.createComponents() : "")
- + createSinks(variant);
-}
+        + createSinks(variant);
+  }
 
- private static String createSinks(Variant variant) {
- return "sinks: [events, totals, holds, overdrafts, period_totals, seen"
- + (variant.jarRelease() > 0 ? PoisonPipeline.createSinks() : "")
+  private static String createSinks(Variant variant) {
+    return "sinks: [events, totals, holds, overdrafts, period_totals, seen"
+        + (variant.jarRelease() > 0 ? PoisonPipeline.createSinks() : "")
         + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
         + (variant.hasAddedComponents() ? ", added_totals" : "")
         + (variant.hasCycle() ? ", reached" : "")

@@ -1,5 +1,8 @@
 package io.sealflow.testkit.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.simulator.Simulation;
 import java.util.ArrayList;
@@ -7,8 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 /** {@code sealflow simulate --poison --seeds N --trace} repeats a failed seed. */
 class PoisonSimulationTest {
@@ -24,15 +25,22 @@ class PoisonSimulationTest {
         .forEach(
             seed -> {
               Simulation simulation = new Simulation(seed);
-              PoisonScenario scenario = new PoisonScenario(simulation, pipelines.get(), SimulatedPipeline.Variant.draw(simulation.getRandom()));
+              PoisonScenario scenario =
+                  new PoisonScenario(
+                      simulation,
+                      pipelines.get(),
+                      SimulatedPipeline.Variant.draw(simulation.getRandom()));
               scenario.addDecisionListener(decisions::add);
               assertThatCode(scenario::runScenario).as("seed %d", seed).doesNotThrowAnyException();
             });
 
     for (boolean isSkip : List.of(true, false)) {
-      assertThat(decisions).filteredOn(decision -> (decision.correction() == null) == isSkip).map(decision -> decision.record().component())
+      assertThat(decisions)
+          .filteredOn(decision -> (decision.correction() == null) == isSkip)
+          .map(decision -> decision.record().component())
           .contains("stateless", "confluent", "folded", "queried", "timed", "ordered");
     }
-    assertThat(decisions).anyMatch(decision -> decision.record().description().startsWith("the timer"));
+    assertThat(decisions)
+        .anyMatch(decision -> decision.record().description().startsWith("the timer"));
   }
 }

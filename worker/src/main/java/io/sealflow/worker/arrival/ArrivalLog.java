@@ -455,12 +455,16 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       context.sendMessage(nodeId, new RowMissing(log, query.queryId(), difference.getOffset()));
     } else if (query.isFromWriter() || (writer != null && isCycleFull())) {
       // A standby of a full cycle may have stopped its other input later than the writer.
-      requiredFrontier = query.frontier();
+      requireInput(query.frontier());
       extendSearch(query.isFromWriter());
-      context.listener().onReady();
     } else if (isWriterWithCredit()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
     }
+  }
+
+  void requireInput(Frontier frontier) {
+    requiredFrontier = frontier;
+    context.listener().onReady();
   }
 
   private boolean hasAllOutputOf(Frontier frontier) {

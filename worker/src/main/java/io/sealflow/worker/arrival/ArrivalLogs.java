@@ -88,6 +88,10 @@ public final class ArrivalLogs {
         WriterFrontier.class,
         WriterFrontier::log,
         (log, _, message) -> log.onWriterFrontier(message));
+    setHandler(
+        ArrivalMessages.InputRequest.class,
+        ArrivalMessages.InputRequest::log,
+        (log, _, request) -> log.requireInput(request.frontier()));
     setHandler(CycleFull.class, CycleFull::log, (log, _, _) -> log.onCycleFull());
     setHandler(MarkerQuery.class, MarkerQuery::log, ArrivalLog::onMarkerQuery);
     setHandler(RowMissing.class, RowMissing::log, ArrivalLog::onRowMissing);

@@ -97,4 +97,11 @@ public final class ArrivalMessages implements MessageCatalog {
    */
   @MessageType(id = 418)
   public record CycleFull(LogId log) implements Message {}
+
+  /**
+   * Asks for the input up to {@code frontier} to be processed, even without credit. The sender has
+   * stopped at a poison record in it, and confirms no rows that would give the receiver credit.
+   */
+  @MessageType(id = 409)
+  public record InputRequest(LogId log, Frontier frontier) implements Message {}
 }

@@ -1,6 +1,5 @@
 package io.sealflow.worker.poison;
 
-import java.util.stream.Collectors;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
@@ -11,6 +10,7 @@ import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.topology.Stage;
+import io.sealflow.worker.arrival.ArrivalMessages;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.computed.ComputedLogs;
@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,6 +173,12 @@ public final class PoisonRecords {
   public void onTick(ReplicaRun run) {
     if (probe != null) {
       probe.onTick();
+    }
+    if (stop != null && committed != null) {
+      ArrivalMessages.InputRequest request =
+          new ArrivalMessages.InputRequest(
+              context.getOutputLogs().getFirst(), context.toFrontier(stop.failure.started()));
+      context.getPeerNodes().forEach(nodeId -> context.sendMessage(nodeId, request));
     }
     updateRecovery(run);
   }
@@ -411,12 +418,19 @@ public final class PoisonRecords {
     String cause = "%s (record id %s)".formatted(failure.message(), failure.record().getId());
     // A verification omits all records that have failed, and does not tell which one was missing.
     String processed =
-        file.getContents().otherRecords().stream().map(other -> " or " + other.description()).collect(Collectors.joining("", "has processed it", " before"));
+        file.getContents().otherRecords().stream()
+            .map(other -> " or " + other.description())
+            .collect(Collectors.joining("", "has processed it", " before"));
     if (committed != null) {
       return "%s. The shard %s, so %s".formatted(cause, processed, retry);
     }
     return "%s. %s, so deploy a corrected jar that reproduces that output with --replace, or %s"
-        .formatted(cause, failure.isFirstAttempt() ? "A skip would also apply to an equal record that may have been delivered" : "This replica " + processed, retry);
+        .formatted(
+            cause,
+            failure.isFirstAttempt()
+                ? "A skip would also apply to an equal record that may have been delivered"
+                : "This replica " + processed,
+            retry);
   }
 
   private @Nullable Failure getFailure() {
