@@ -11,9 +11,9 @@ import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
-import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -58,14 +58,14 @@ class CoalescedWindowsTest {
     final NamedTable named;
     final Disk disk = TestDisks.createDisk();
     final MemoryBudget budget;
-    final WindowSpiller spiller;
+    final StateCache cache;
     long reportedBytes;
 
     TableFixture(boolean coalescesWindows, long limitBytes) {
       table = new PartitionTable(SCHEMA.fields(), new int[] {1, 2}, coalescesWindows, layout);
       named = new NamedTable("state", table, layout);
       budget = new MemoryBudget(limitBytes);
-      spiller = new WindowSpiller(List.of(named), disk, budget);
+      cache = TestTables.createCache(List.of(named), disk, budget);
     }
 
     void countRows(Batch keys) {
@@ -73,8 +73,8 @@ class CoalescedWindowsTest {
       for (int row = 0; row < keys.rowCount(); row++) {
         slots.getWords(row)[slots.getOffset(row) + countWord]++;
       }
-      spiller.splitOversizedRanges();
-      spillExcess(true);
+      cache.splitOversizedRanges();
+      evictExcess();
     }
 
     /** Inserts one partition for each of {@code times}. */
@@ -95,21 +95,19 @@ class CoalescedWindowsTest {
     }
 
     void measureBytes() {
-      budget.addWindowState(table.estimateBytes() - reportedBytes);
       reportedBytes = table.estimateBytes();
     }
 
-    void spillExcess(boolean includesActiveWindows) {
+    void evictExcess() {
       measureBytes();
-      spiller.spillExcess(includesActiveWindows);
+      cache.evictExcess();
       measureBytes();
     }
 
     TableFixture restoreFrom(TableFixture stored) throws IOException {
-      try (TableSnapshot snapshot =
-          stored.named.startSnapshot(named.createRestorer(stored.named.describe())::restoreBlock)) {
+      try (TableSnapshot snapshot = TestTables.startCopy(stored.named, stored.disk, named)) {
         while (!snapshot.writeNextBlock()) {
-          spillExcess(false);
+          evictExcess();
         }
       }
       return this;
@@ -136,7 +134,7 @@ class CoalescedWindowsTest {
       PartitionCloser closer =
           new PartitionCloser(table, SCHEMA.size(), finisher, selector, isStateRetained);
       while (!closer.continueClose()) {
-        spillExcess(false);
+        evictExcess();
       }
       return partitions;
     }
@@ -337,7 +335,7 @@ class CoalescedWindowsTest {
     for (long time = 0; time < rowCount; time++) {
       Batch key = new BatchBuilder(SCHEMA).addRow(List.of(0L, time, time)).build();
       fixture.table.findOrInsert(key).setObject(0, fixture.payloadObject, payload);
-      fixture.spiller.splitOversizedRanges();
+      fixture.cache.splitOversizedRanges();
     }
     assertThat(fixture.countInspectedKeys(1000)).isLessThan(rowCount / 4);
   }
@@ -365,11 +363,10 @@ class CoalescedWindowsTest {
       TableFixture target = new TableFixture(true, Long.MAX_VALUE);
       restored.add(target);
       try (TableSnapshot snapshot =
-          fixture.named.startSnapshot(
-              target.named.createRestorer(fixture.named.describe())::restoreBlock)) {
+          TestTables.startCopy(fixture.named, fixture.disk, target.named)) {
         fixture.countTimes(random.longs(45_000, 0, 60_000));
         while (!snapshot.writeNextBlock()) {
-          fixture.spillExcess(false);
+          fixture.evictExcess();
         }
       }
     }

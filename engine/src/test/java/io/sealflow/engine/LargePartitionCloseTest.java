@@ -201,7 +201,7 @@ class LargePartitionCloseTest {
       addPartitions(pipeline, engine);
       engine.beginStep(FINAL_STEP);
       while (!engine.continueStep()) {
-        assertThat(budget.getExcessWindowBytes()).isLessThan(2 * limitBytes);
+        assertThat(budget.getStatePool().getReservedBytes()).isLessThan(3 * limitBytes);
       }
     }
     return entries;

@@ -11,9 +11,9 @@ import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
-import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -54,7 +54,7 @@ class OversizedWindowTest {
     final PartitionTable table;
     final NamedTable named;
     final MemoryBudget budget;
-    final WindowSpiller spiller;
+    final StateCache cache;
     long reportedBytes;
     long maxBytes;
 
@@ -66,7 +66,7 @@ class OversizedWindowTest {
       table = new PartitionTable(SCHEMA.fields(), new int[] {2}, layout);
       named = new NamedTable("state", table, layout);
       this.budget = budget;
-      spiller = new WindowSpiller(List.of(named), directory, budget);
+      cache = TestTables.createCache(List.of(named), directory, budget);
     }
 
     TableFixture insertKeys() {
@@ -78,21 +78,20 @@ class OversizedWindowTest {
             keys.addRow(Arrays.asList(name, merchant, day));
           }
           table.findOrInsert(keys.build());
-          spillExcess(true);
+          evictExcess();
         }
       }
       return this;
     }
 
     void measureBytes() {
-      budget.addWindowState(table.estimateBytes() - reportedBytes);
       reportedBytes = table.estimateBytes();
       maxBytes = Math.max(maxBytes, reportedBytes);
     }
 
-    void spillExcess(boolean includesActiveWindows) {
+    void evictExcess() {
       measureBytes();
-      spiller.spillExcess(includesActiveWindows);
+      cache.evictExcess();
       measureBytes();
     }
 
@@ -110,7 +109,7 @@ class OversizedWindowTest {
               selectMerchants(endMerchant),
               isStateRetained);
       while (!closer.continueClose()) {
-        spillExcess(false);
+        evictExcess();
       }
       return finishedKeys;
     }
@@ -176,7 +175,7 @@ class OversizedWindowTest {
       key.addRow(List.of("card", merchant, 0L));
       String text = merchant + " ".repeat(merchant >= 900 && merchant < 1200 ? 20_000 : 0);
       fixture.table.findOrInsert(key.build()).setObject(0, object, text);
-      fixture.spillExcess(true);
+      fixture.evictExcess();
     }
     List<Long> merchants = new ArrayList<>();
     PartitionCloser.Finisher finisher =
@@ -190,7 +189,7 @@ class OversizedWindowTest {
         new PartitionCloser(
             fixture.table, SCHEMA.size(), finisher, PartitionSelector.ALL, isStateRetained);
     while (!closer.continueClose()) {
-      fixture.spillExcess(false);
+      fixture.evictExcess();
     }
 
     assertThat(merchants).isEqualTo(LongStream.range(0, 2500).boxed().toList());
@@ -210,7 +209,7 @@ class OversizedWindowTest {
       Batch keys = builder.build();
       for (TableFixture fixture : fixtures) {
         fixture.table.findOrInsert(keys);
-        fixture.spillExcess(true);
+        fixture.evictExcess();
       }
     }
     long[] finishedCount = {0};
@@ -222,7 +221,7 @@ class OversizedWindowTest {
 
     while (!closers.isEmpty()) {
       closers.removeIf(PartitionCloser::continueClose);
-      fixtures.forEach(fixture -> fixture.spillExcess(false));
+      fixtures.forEach(fixture -> fixture.evictExcess());
       assertThat(fixtures.stream().mapToLong(fixture -> fixture.reportedBytes).sum())
           .isLessThan(3L * LIMIT_BYTES);
     }
@@ -247,7 +246,7 @@ class OversizedWindowTest {
       }
       Batch keys = builder.build();
       for (TableFixture fixture : fixtures) {
-        fixture.spillExcess(true);
+        fixture.evictExcess();
         fixture.table.findOrInsert(keys);
         fixture.measureBytes();
         assertThat(fixtures.stream().mapToLong(each -> each.reportedBytes).sum())
@@ -267,10 +266,9 @@ class OversizedWindowTest {
     TableFixture restored = new TableFixture(LIMIT_BYTES);
 
     try (TableSnapshot snapshot =
-        stored.named.startSnapshot(
-            restored.named.createRestorer(stored.named.describe())::restoreBlock)) {
+        TestTables.startCopy(stored.named, stored.directory, restored.named)) {
       while (!snapshot.writeNextBlock()) {
-        restored.spillExcess(false);
+        restored.evictExcess();
       }
     }
 
@@ -301,12 +299,11 @@ class OversizedWindowTest {
     Slots storedSlots = stored.table().findOrInsert(key);
     storedSlots.getWords(0)[storedSlots.getOffset(0) + storedWord] = 7;
     MemoryBudget budget = new MemoryBudget(1);
-    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
 
-    try (WindowSpiller spiller = new WindowSpiller(sharers, TestDisks.createDisk(), budget)) {
-      spiller.spillExcess(false);
+    try (StateCache cache = TestTables.createCache(sharers, TestDisks.createDisk(), budget)) {
+      cache.evictExcess();
       stored.copyTo(sharers.getFirst());
-      spiller.spillExcess(false);
+      cache.evictExcess();
       assertThat(table.getSpilledBytes()).isPositive();
       stored.copyTo(sharers.getLast());
 
@@ -331,7 +328,7 @@ class OversizedWindowTest {
               visitedKeys.add(keys.getRow(row));
             }
           });
-      fixture.spillExcess(false);
+      fixture.evictExcess();
       assertThat(visitedKeys.size())
           .isEqualTo(WINDOW_COUNT * MERCHANT_COUNT * CARD_COUNT)
           .isEqualTo(visitedKeys.stream().distinct().count());

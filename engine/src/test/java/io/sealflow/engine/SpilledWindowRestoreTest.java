@@ -9,13 +9,14 @@ import io.sealflow.operators.state.BlockRestorer;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.operators.state.TableSweep;
-import io.sealflow.operators.state.WindowSpiller;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.env.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,16 +42,15 @@ class SpilledWindowRestoreTest {
     NamedTable restored = createTable(1);
     BlockRestorer restorer = restored.createRestorer(stored.describe());
     MemoryBudget budget = new MemoryBudget(1);
-    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
     Batch absentKeys = createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT);
 
-    try (WindowSpiller spiller =
-            new WindowSpiller(List.of(restored), TestDisks.createDisk(), budget);
+    try (StateCache cache =
+            TestTables.createCache(List.of(restored), TestDisks.createDisk(), budget);
         TableSnapshot snapshot = stored.startSnapshot(restorer::restoreBlock)) {
       while (!snapshot.writeNextBlock()) {
         // Probes of an absent window make all others idle.
         restored.table().find(absentKeys);
-        spiller.spillExcess(false);
+        cache.evictExcess();
         assertThat(restored.table().getSpilledBytes()).isPositive();
       }
 
@@ -71,11 +71,10 @@ class SpilledWindowRestoreTest {
       named.table().findOrInsert(createKey(key));
     }
     MemoryBudget budget = new MemoryBudget(1);
-    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
-    try (WindowSpiller spiller =
-        new WindowSpiller(List.of(named), TestDisks.createDisk(), budget)) {
+    try (StateCache cache =
+        TestTables.createCache(List.of(named), TestDisks.createDisk(), budget)) {
       named.table().find(createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT));
-      spiller.spillExcess(false);
+      cache.evictExcess();
       assertThat(named.table().getSpilledBytes()).isPositive();
 
       AtomicInteger visitedCount = new AtomicInteger();
@@ -100,20 +99,18 @@ class SpilledWindowRestoreTest {
       named.table().findOrInsert(createKey(key)).setObject(0, textObject, createText.apply(key));
     }
     MemoryBudget budget = new MemoryBudget(1);
-    budget.addWindowState(MemoryBudget.MAX_SPILL_BYTES);
     NamedTable restored = createTable(1);
-
-    try (WindowSpiller spiller =
-        new WindowSpiller(List.of(named), TestDisks.createDisk(), budget)) {
+    TestTables.createCache(List.of(restored), TestDisks.createDisk(), budget);
+    Disk directory = TestDisks.createDisk();
+    try (StateCache cache = TestTables.createCache(List.of(named), directory, budget)) {
       named.table().find(createKey(-1).gather(new int[keyCount], 0, keyCount));
-      spiller.spillExcess(false);
+      cache.evictExcess();
       for (long key = 2; key < keyCount; key += 3) {
         Slots slots = named.table().find(createKey(key));
         slots.setObject(0, textObject, slots.getObject(0, textObject) + "!");
       }
       assertThat(named.table().getSpilledBytes()).isPositive();
-      try (TableSnapshot snapshot =
-          named.startSnapshot(restored.createRestorer(named.describe())::restoreBlock)) {
+      try (TableSnapshot snapshot = TestTables.startCopy(named, directory, restored)) {
         for (long key = 0; !snapshot.writeNextBlock(); key++) {
           named.table().find(createKey(7 * key % keyCount)).setObject(0, textObject, "later");
         }

@@ -23,7 +23,11 @@ public record HashRange(long start, long end) {
     return new HashRange(Math.max(start, other.start), Math.min(end, other.end));
   }
 
-  /** Tests the four bytes at {@code hashOffset} in the key of {@code entry}. */
+  /** Tests the four bytes at {@code hashOffset} in {@code key}. */
+  public boolean containsKey(byte[] key, int hashOffset) {
+    return containsKey(Entry.ofKey(key), hashOffset);
+  }
+
   boolean containsKey(Entry entry, int hashOffset) {
     long hash =
         Keys.readWord(entry.bytes, entry.keyStart + hashOffset, entry.keyEnd) >>> Integer.SIZE;

@@ -31,17 +31,12 @@ public final class RunDirectory {
     return List.copyOf(openFiles.keySet());
   }
 
-  /**
-   * Returns whether {@code byteCount} bytes of new entries leave the space that compaction needs.
-   */
-  public boolean hasSpaceForEntries(long byteCount) {
+  /** Returns the disk space that new entries must leave free for compaction. */
+  public long getCompactionReserveBytes() {
     long storedBytes = openFiles.values().stream().mapToLong(file -> file.sizeBytes).sum();
     // A compaction releases its inputs file by file, so it needs one file for each input run.
-    return hasDiskSpace.test(
-        byteCount
-            + Math.min(
-                storedBytes / 2,
-                (long) CompactionPolicy.MERGED_RUN_COUNT * RunFileWriter.MAX_FILE_BYTES));
+    return Math.min(
+        storedBytes / 2, (long) CompactionPolicy.MERGED_RUN_COUNT * RunFileWriter.MAX_FILE_BYTES);
   }
 
   boolean hasSpaceForCompaction(long byteCount) {

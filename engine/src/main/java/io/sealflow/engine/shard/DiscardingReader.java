@@ -3,7 +3,7 @@ package io.sealflow.engine.shard;
 import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.engine.snapshot.StoredTable;
-import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.operators.state.FileRestorer;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 
@@ -16,12 +16,21 @@ record DiscardingReader(SectionRestorer restorer, List<TaskRunner> runners)
   }
 
   @Override
-  public TableSnapshot.BlockSink openTable(StoredTable table) {
-    TableSnapshot.BlockSink sink = restorer.openTable(table);
-    return block -> {
-      sink.writeBlock(block);
-      runners.forEach(runner -> runner.getTables().forEach(named -> named.table().clear()));
-    };
+  public SnapshotFormat.TableReader openTable(StoredTable table) {
+    SnapshotFormat.TableReader reader = restorer.openTable(table, FileRestorer.Mode.DECODED);
+    return new SnapshotFormat.TableReader(
+        () -> {
+          clearTables();
+          return reader.files().proceed();
+        },
+        block -> {
+          reader.blocks().writeBlock(block);
+          clearTables();
+        });
+  }
+
+  private void clearTables() {
+    runners.forEach(runner -> runner.getTables().forEach(named -> named.table().clear()));
   }
 
   @Override

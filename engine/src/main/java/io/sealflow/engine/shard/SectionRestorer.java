@@ -14,8 +14,10 @@ import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.engine.snapshot.StoredTable;
 import io.sealflow.operators.state.BlockRestorer;
 import io.sealflow.operators.state.FieldCopier;
+import io.sealflow.operators.state.FileRestorer;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.TableFiles;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.ArrayArena;
@@ -108,7 +110,12 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
   }
 
   @Override
-  public TableSnapshot.BlockSink openTable(StoredTable stored) {
+  public SnapshotFormat.TableReader openTable(StoredTable stored) {
+    return openTable(
+        stored, origin.isOwnShard() ? FileRestorer.Mode.OWN : FileRestorer.Mode.INHERITED);
+  }
+
+  SnapshotFormat.TableReader openTable(StoredTable stored, FileRestorer.Mode mode) {
     Map<RestoreTarget, List<FieldCopier>> copiers = new LinkedHashMap<>();
     Map<PartitionTable, NamedTable.KeyFilter> filters = new HashMap<>();
     for (StoredTable.Member member : stored.members()) {
@@ -134,11 +141,19 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         (target, own) ->
             restorers.add(
                 new BlockRestorer(own, requireNonNull(filters.get(target.table)), sizeRatio)));
-    return block -> {
-      for (BlockRestorer restorer : restorers) {
-        restorer.restoreBlock(block);
-      }
-    };
+    TableFiles files = stored.files();
+    return new SnapshotFormat.TableReader(
+        files == null
+            ? SlicedIo.DONE
+            : SlicedIo.forEach(
+                restorers,
+                restorer ->
+                    new FileRestorer(files, origin.spillDirectory(), restorer).restoreFiles(mode)),
+        block -> {
+          for (BlockRestorer restorer : restorers) {
+            restorer.restoreBlock(block);
+          }
+        });
   }
 
   @Override

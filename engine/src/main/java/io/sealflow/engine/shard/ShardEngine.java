@@ -1,18 +1,23 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.engine.buffer.RowBuffer;
+import io.sealflow.engine.partition.Sharding;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.ScratchStore;
-import io.sealflow.operators.state.WindowSpiller;
+import io.sealflow.operators.state.ShardKey;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Speculations;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.Task;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -21,10 +26,12 @@ import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealMapInterner;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
+import io.sealflow.store.HashRange;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -64,7 +71,7 @@ public final class ShardEngine implements StageEngine {
   private final @Nullable Rebatcher orderedRows;
 
   private final MemoryBudget budget;
-  private final WindowSpiller spiller;
+  private final StateCache cache;
   private final ScratchStore scratchStore;
   private final CallbackQueue callbackQueue;
   private long reportedStateBytes;
@@ -89,26 +96,52 @@ public final class ShardEngine implements StageEngine {
             : context.emitter();
     outputs = new StageOutputs(plan.graph(), stagePlan, emitter);
     runners = createRunners(stagePlan, context);
-    spiller =
-        new WindowSpiller(
-            runners.stream().flatMap(runner -> runner.getTables().stream()).toList(),
-            context.spillDirectory(),
-            budget);
+
     inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
+    ShardRange keys = new ShardRange(shard, stage.shardCount());
+    cache = new StateCache(context.spillDirectory(), budget);
+    addTables(HashRange.of(keys));
     snapshots =
         new ShardSnapshots(
             plan.graph(),
             stagePlan,
-            new ShardRange(shard, stage.shardCount()),
+            keys,
             sources,
             runners,
             inputs,
+            cache,
             context.spillDirectory());
     orderedRows =
         stage.mode().isOrdered()
             ? new Rebatcher(rows -> inputs.accept(orderedShuffle, rows))
             : null;
     addPhases();
+  }
+
+  private void addTables(HashRange hashes) {
+    List<NamedTable> tables =
+        runners.stream().flatMap(runner -> runner.getTables().stream()).toList();
+    findTableOwners()
+        .forEach(
+            (table, runner) -> {
+              // The only shard of a stage can have components with unrelated keys.
+              List<String> fields =
+                  inputs.getShardFields(runner).stream()
+                      .filter(runner.getGateFields()::contains)
+                      .toList();
+              cache.addTable(
+                  tables.stream().filter(named -> named.table().equals(table)).toList(),
+                  new ShardKey(
+                      fields, keys -> Sharding.computeHashes(keys, ArrayArena.HEAP), hashes));
+            });
+  }
+
+  /** Returns the first of the tasks that share each table. */
+  private Map<PartitionTable, TaskRunner> findTableOwners() {
+    Map<PartitionTable, TaskRunner> owners = new LinkedHashMap<>();
+    runners.forEach(
+        runner -> runner.getTables().forEach(named -> owners.putIfAbsent(named.table(), runner)));
+    return owners;
   }
 
   private List<TaskRunner> createRunners(StagePlan stagePlan, Context context) {
@@ -251,7 +284,7 @@ public final class ShardEngine implements StageEngine {
       return;
     }
     callbackQueue.enableQueueing();
-    spillWindows(true);
+    evictState(true);
     int shuffle = plan.feeds().get(feed).shuffle();
     if (orderedRows == null) {
       inputs.accept(shuffle, rows);
@@ -305,7 +338,7 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public boolean continueStep() {
-    spillWindows(nextPhase > 0 && rowPhases.get(nextPhase - 1));
+    evictState(nextPhase > 0 && rowPhases.get(nextPhase - 1));
     while (work.proceed()) {
       if (nextPhase == phases.size()) {
         work = SlicedTask.DONE;
@@ -354,7 +387,7 @@ public final class ShardEngine implements StageEngine {
 
   private SlicedIo reportDuring(SlicedIo restore) {
     return new SlicedIo() {
-      // The window state at which the restore must return to the engine's thread, to spill.
+      // The state at which the restore must return to the engine's thread, to evict.
       private long maxStateBytes;
 
       @Override
@@ -362,14 +395,14 @@ public final class ShardEngine implements StageEngine {
         if (!isDetachable()) {
           runners.forEach(TaskRunner::retainClosedWindows);
           reportWindowState();
-          maxStateBytes = reportedStateBytes + budget.getUnreportedWindowBytes();
+          maxStateBytes = cache.estimateBytes() + budget.getUnreportedWindowBytes();
         }
         return restore.proceed();
       }
 
       @Override
       public boolean isDetachable() {
-        return restore.isDetachable() && getWindowStateBytes() <= maxStateBytes;
+        return restore.isDetachable() && cache.estimateBytes() <= maxStateBytes;
       }
     };
   }
@@ -381,7 +414,30 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public List<String> getSpillFiles() {
-    return getBuffers().flatMap(buffer -> buffer.getSpillFiles().stream()).toList();
+    return Stream.concat(
+            getBuffers().flatMap(buffer -> buffer.getSpillFiles().stream()),
+            cache.getFileNames().stream())
+        .toList();
+  }
+
+  @Override
+  public boolean maintainState() {
+    boolean hasWork = cache.evictExcess() || cache.compactSlice();
+    measureWindowState();
+    return hasWork;
+  }
+
+  @Override
+  public Map<String, StateStatistics> getStateStatistics() {
+    Map<String, StateStatistics> statistics = new TreeMap<>();
+    findTableOwners()
+        .forEach(
+            (table, runner) ->
+                statistics.merge(
+                    runner.getTask().getName(),
+                    table.getStatistics(),
+                    StateStatistics::addStatistics));
+    return statistics;
   }
 
   @Override
@@ -415,28 +471,27 @@ public final class ShardEngine implements StageEngine {
   @Override
   public void close() {
     reportWindowState(0, 0);
-    spiller.close();
+    cache.close();
     scratchStore.close();
     inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
   }
 
   private void reportWindowState() {
-    spillWindows(false);
+    evictState(false);
   }
 
-  private void spillWindows(boolean includesActiveWindows) {
-    if (includesActiveWindows) {
-      spiller.splitOversizedRanges();
+  /** {@code maySplitWindows} must be false if a sliced task may refer to a window. */
+  private void evictState(boolean maySplitWindows) {
+    if (maySplitWindows) {
+      cache.splitOversizedRanges();
     }
+    cache.evictExcess();
     measureWindowState();
-    if (budget.getExcessWindowBytes() > 0) {
-      spiller.spillExcess(includesActiveWindows);
-      measureWindowState();
-    }
   }
 
   private void measureWindowState() {
+    cache.updateReservation();
     long spilledBytes = 0;
     for (TaskRunner runner : runners) {
       spilledBytes += runner.getSpilledWindowBytes();

@@ -7,6 +7,7 @@ import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.Source;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.ZeroKeyMerger;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StreamGraph;
@@ -38,6 +39,7 @@ final class ShardSnapshots {
   private final Map<String, SealMap> sources;
   private final List<TaskRunner> runners;
   private final StageInputs inputs;
+  private final StateCache cache;
   private final Disk spillDirectory;
   private boolean awaitsFirstStep;
 
@@ -49,7 +51,9 @@ final class ShardSnapshots {
       Map<String, SealMap> sources,
       List<TaskRunner> runners,
       StageInputs inputs,
+      StateCache cache,
       Disk spillDirectory) {
+    this.cache = cache;
     this.graph = graph;
     this.plan = plan;
     this.keys = keys;
@@ -92,6 +96,7 @@ final class ShardSnapshots {
             runners.stream().flatMap(TaskRunner::getSkipCounts).toList()),
         sections,
         tables,
+        cache,
         output);
   }
 

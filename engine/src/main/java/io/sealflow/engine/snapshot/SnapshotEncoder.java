@@ -5,6 +5,7 @@ import static io.sealflow.engine.snapshot.SnapshotFormat.END;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -31,6 +32,7 @@ public final class SnapshotEncoder implements SnapshotWriter {
       SnapshotFormat.Header header,
       List<Supplier<SnapshotFormat.Contents>> sections,
       List<OwnedTable> tables,
+      StateCache cache,
       DataOutput output)
       throws IOException {
     this.output = output;
@@ -40,6 +42,7 @@ public final class SnapshotEncoder implements SnapshotWriter {
         SlicedIo.forEach(sections, section -> writeSection(section.get()))
             .andThen(() -> SlicedIo.of(() -> startTables(tables)))
             .andThen(() -> SlicedIo.forEach(tableSnapshots, table -> table::writeNextBlock))
+            .andThen(cache::writeColdPartitions)
             .andThen(() -> SlicedIo.of(() -> output.writeInt(END)));
   }
 
@@ -84,9 +87,11 @@ public final class SnapshotEncoder implements SnapshotWriter {
         OwnedTable sharer = sharers.get(members.size());
         members.add(new StoredTable.Member(sharer.owner, sharer.named.name(), description));
       }
-      Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(new StoredTable(members)), output);
+
       int tableIndex = tableSnapshots.size();
       tableSnapshots.add(new TableSnapshot(named, block -> writeBlock(tableIndex, block)));
+      StoredTable stored = new StoredTable(members, tableSnapshots.getLast().getFiles());
+      Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(stored), output);
     }
 
     output.writeInt(END);

@@ -96,10 +96,12 @@ public final class SnapshotFormat {
     SlicedIo readSection(Section section, Blocks blocks) throws IOException;
   }
 
+  /** The work of restoring the files of a table, and the receiver of its blocks after that. */
+  public record TableReader(SlicedIo files, TableSnapshot.BlockSink blocks) {}
+
   /** Restores tables and rows. */
   public interface SnapshotReader extends SectionReader {
-    /** Returns the receiver of the blocks of {@code table}. */
-    TableSnapshot.BlockSink openTable(StoredTable table);
+    TableReader openTable(StoredTable table);
 
     /** Returns whether a table may call a component's codec, which expects only one thread. */
     boolean runsUserCode();
@@ -207,7 +209,7 @@ public final class SnapshotFormat {
 
   private static SlicedIo readTables(DataInput input, int version, SnapshotReader reader)
       throws IOException {
-    List<TableSnapshot.BlockSink> tables = new ArrayList<>();
+    List<TableReader> tables = new ArrayList<>();
     for (byte[] bytes = readUnlessEnd(input); bytes != null; bytes = readUnlessEnd(input)) {
       tables.add(reader.openTable(TABLE_CODEC.decode(bytes, getRevision(version))));
     }
@@ -215,11 +217,12 @@ public final class SnapshotFormat {
         () -> {
           int tableIndex = input.readInt();
           if (tableIndex != END) {
-            tables.get(tableIndex).writeBlock(Batches.readBytes(input));
+            tables.get(tableIndex).blocks.writeBlock(Batches.readBytes(input));
           }
           return tableIndex == END;
         };
-    return reader.runsUserCode() ? blocks : blocks.asDetachable();
+    return SlicedIo.forEach(tables, TableReader::files)
+        .andThen(() -> reader.runsUserCode() ? blocks : blocks.asDetachable());
   }
 
   private static byte @Nullable [] readUnlessEnd(DataInput input) throws IOException {

@@ -2,7 +2,9 @@ package io.sealflow.engine.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.engine.TestDisks;
+import io.sealflow.operators.state.StateCache;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.io.ByteArrayInputStream;
@@ -33,6 +35,7 @@ class SnapshotFormatTest {
             new SnapshotFormat.Header(new ShardRange(0, 1), Map.of(), List.of(), false, List.of()),
             List.of(() -> contents),
             List.of(),
+            new StateCache(TestDisks.createDisk(), new MemoryBudget(Long.MAX_VALUE)),
             new DataOutputStream(bytes))
         .complete();
     var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
@@ -54,7 +57,7 @@ class SnapshotFormatTest {
               }
 
               @Override
-              public TableSnapshot.BlockSink openTable(StoredTable table) {
+              public SnapshotFormat.TableReader openTable(StoredTable table) {
                 throw new AssertionError("the snapshot has no table");
               }
 

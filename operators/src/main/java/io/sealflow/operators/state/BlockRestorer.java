@@ -1,6 +1,5 @@
 package io.sealflow.operators.state;
 
-import io.sealflow.api.Codec;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
@@ -9,9 +8,7 @@ import io.sealflow.protocol.batch.Column;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +31,8 @@ public final class BlockRestorer {
   /** The fragments of the next block's objects. */
   private final List<InputStream> fragments = new ArrayList<>();
 
+  private boolean isOverwriting;
+
   /**
    * Creates a restorer.
    *
@@ -49,6 +48,15 @@ public final class BlockRestorer {
     keyColumns = copiers.getFirst().getKeyColumns();
   }
 
+  List<FieldCopier> getCopiers() {
+    return copiers;
+  }
+
+  /** Makes each following row replace what its components have in the partition with its key. */
+  void enableOverwriting() {
+    isOverwriting = true;
+  }
+
   /** Restores a block of a {@link TableSnapshot}. */
   public void restoreBlock(byte[] bytes) throws IOException {
     restoreBlock(bytes, ARENA.get());
@@ -56,7 +64,7 @@ public final class BlockRestorer {
   }
 
   /** Resets {@code arena}, and decodes {@code bytes} into it. */
-  void restoreBlock(byte[] bytes, ArrayArena arena) throws IOException {
+  private void restoreBlock(byte[] bytes, ArrayArena arena) throws IOException {
     if (ObjectFragments.isFragment(bytes)) {
       fragments.add(ObjectFragments.openFragment(bytes));
       return;
@@ -84,12 +92,16 @@ public final class BlockRestorer {
 
   private void restoreRows(StateBlock stored, int expectedWindowSize, ArrayArena arena) {
     StateBlock own = stored.selectRows(filter.findRows(stored.keys()), arena);
+    if (isOverwriting && own.keys().rowCount() > 0) {
+      Slots previous = table.find(own.keys());
+      copiers.forEach(copier -> copier.clearFields(previous));
+    }
     StateBlock block = own.selectRows(findUsedRows(own), arena);
     if (block.keys().rowCount() == 0) {
       return;
     }
-    if (table.getLoader().hasMoreSharers(copiers.size())) {
-      // Loads the partitions that another stored table has restored, and that have spilled since.
+    if (!isOverwriting && table.hasFiles()) {
+      // Loads the partitions that another stored table has restored, and that were evicted since.
       table.find(block.keys());
     }
     Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
@@ -128,38 +140,30 @@ public final class BlockRestorer {
     return part;
   }
 
-  /** Returns null if there is no value, or if no restored field takes the object {@code index}. */
+  /** Returns null if there is no value. */
   private @Nullable Object @Nullable [] decodeObjects(byte[] bytes, int index, int rowCount)
       throws IOException {
-    for (FieldCopier copier : bytes.length == 0 ? List.<FieldCopier>of() : copiers) {
-      StateField target = copier.findObjectTarget(index);
-      if (target != null) {
-        return decodeObjects(bytes, copier.getCodec(target), target.name(), rowCount);
-      }
+    if (bytes.length == 0) {
+      return null;
     }
-    return null;
-  }
-
-  private @Nullable Object[] decodeObjects(
-      byte[] bytes, Codec<Object> codec, String fieldName, int rowCount) throws IOException {
     @Nullable Object[] values = new Object[rowCount];
     for (ByteBuffer entries = ByteBuffer.wrap(bytes); entries.hasRemaining(); ) {
       int row = entries.getInt();
-      StateInput value = new StateInput(openObject(entries), sharedStrings);
-      try {
-        values[row] =
-            Codec.STRING.equals((Object) codec) ? StateInput.readString(value) : codec.read(value);
-      } catch (UncheckedIOException exception) {
-        // Unchecked, it would pass for a disk error, which stops the node.
-        throw new IOException("the codec of the " + fieldName + " threw " + exception, exception);
-      }
-      if (value.read() >= 0) {
-        throw new IOException(
-            "the codec of the %s wrote %d more bytes than it read"
-                .formatted(fieldName, 1 + value.transferTo(OutputStream.nullOutputStream())));
-      }
+      values[row] = decodeObject(openObject(entries), index);
     }
     return values;
+  }
+
+  /** Returns null if no restored field takes the stored object {@code index}. */
+  @Nullable Object decodeObject(InputStream bytes, int index) throws IOException {
+    for (FieldCopier copier : copiers) {
+      StateField target = copier.findObjectTarget(index);
+      if (target != null) {
+        return new StateInput(bytes, sharedStrings)
+            .readObject(copier.getCodec(target), target.name());
+      }
+    }
+    return null;
   }
 
   private InputStream openObject(ByteBuffer entries) {

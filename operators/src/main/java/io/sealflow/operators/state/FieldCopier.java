@@ -42,6 +42,7 @@ public final class FieldCopier {
   private final StateLayout layout;
   private final NamedTable.Description description;
   private final int[] keyColumns;
+  private final Map<Integer, Long> ownBits;
   private final Map<Integer, WordCopy> wordCopies = new TreeMap<>();
   private final List<CodeTranslation> translations = new ArrayList<>();
   private final List<Match> objects = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class FieldCopier {
     this.description = description;
     table = named.table();
     layout = named.layout();
+    ownBits = StoredWords.assignColumns(List.of(named)).getFirst().getMasks();
     List<String> keyFields = table.getFields().stream().map(Field::name).toList();
     if (!Set.copyOf(keyFields).equals(Set.copyOf(description.keyFields()))) {
       throw new IllegalArgumentException(
@@ -101,11 +103,57 @@ public final class FieldCopier {
 
   /** Returns the field that takes the stored object {@code index}, or null. */
   @Nullable StateField findObjectTarget(int index) {
-    return objects.stream()
-        .filter(match -> match.stored.index() == index)
-        .map(Match::target)
-        .findFirst()
-        .orElse(null);
+    for (Match match : objects) {
+      if (match.stored.index() == index) {
+        return match.target;
+      }
+    }
+    return null;
+  }
+
+  List<String> getStoredKeyFields() {
+    return description.keyFields();
+  }
+
+  /**
+   * Returns whether this writes to {@code target}, which stores its state as {@code expected} too.
+   */
+  boolean isIdentity(NamedTable target, NamedTable.Description expected) {
+    return layout.equals(target.layout())
+        && translations.isEmpty()
+        && removeStringCodes(description).equals(removeStringCodes(expected));
+  }
+
+  private static NamedTable.Description removeStringCodes(NamedTable.Description original) {
+    return new NamedTable.Description(
+        original.keyFields(),
+        original.fields().stream()
+            .map(
+                field ->
+                    field.kind() == StateField.Kind.STRING_CODE
+                        ? field.withLabels(List.of())
+                        : field)
+            .toList(),
+        original.presenceFlag());
+  }
+
+  /** Resets the component's fields in those of {@code slots} that are present. */
+  void clearFields(Slots slots) {
+    Slots present =
+        slots.select(IntStream.range(0, slots.getCount()).filter(slots::isPresent).toArray());
+    ownBits.forEach(
+        (word, mask) -> {
+          // The components of a slot share its flag FINISHED.
+          long keptBits = ~mask | (word == 0 ? StateLayout.FINISHED : 0);
+          for (int row = 0; row < present.getCount(); row++) {
+            present.getWords(row)[present.getOffset(row) + word] &= keptBits;
+          }
+        });
+    for (StateField field : layout.getFields()) {
+      for (int row = 0; field.kind() == StateField.Kind.OBJECT && row < present.getCount(); row++) {
+        present.setObject(row, field.index(), null);
+      }
+    }
   }
 
   Codec<Object> getCodec(StateField target) {

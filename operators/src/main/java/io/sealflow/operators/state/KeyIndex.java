@@ -177,7 +177,8 @@ final class KeyIndex {
     return Math.max(2 * keyCount, capacity);
   }
 
-  private void rebuild(SlotStore store) {
+  /** Returns the slots of all keys. */
+  int[] getSlots() {
     int[] liveSlots = new int[liveCount + 1];
     int count = 0;
     for (int bucket = 0; bucket < buckets.length; bucket += BUCKET_WORD_COUNT) {
@@ -186,7 +187,13 @@ final class KeyIndex {
         count += -liveSlots[count] >>> (Integer.SIZE - 1);
       }
     }
-    long[] hashes = store.computeHashes(Arrays.copyOf(liveSlots, count));
+    return Arrays.copyOf(liveSlots, count);
+  }
+
+  private void rebuild(SlotStore store) {
+    int[] liveSlots = getSlots();
+    int count = liveSlots.length;
+    long[] hashes = store.computeHashes(liveSlots);
     bucketCount = chooseCapacity(count) / MAX_ENTRIES_PER_BUCKET + 1;
     // The outgrown array would otherwise be garbage in the old generation.
     store.recycleArray(buckets);

@@ -2,7 +2,6 @@ package io.sealflow.operators.state;
 
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,8 +10,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,12 @@ public final class PartitionCloser {
   private final boolean isStateRetained;
   private final Queue<Runnable> slices = new ArrayDeque<>();
   private final Iterator<WindowTable> windows;
+
+  /** Runs before {@link #slices} until it returns true. */
+  private @Nullable BooleanSupplier repeatedSlice;
+
+  /** The window whose slot numbers the slices hold. */
+  private @Nullable WindowTable pinnedWindow;
 
   /** The last window whose indexes have begun this step. */
   private @Nullable WindowTable indexedWindow;
@@ -61,14 +69,31 @@ public final class PartitionCloser {
 
   /** Runs one slice, or returns true if none remains. */
   public boolean continueClose() {
+    if (repeatedSlice != null) {
+      repeatedSlice = repeatedSlice.getAsBoolean() ? null : repeatedSlice;
+      return false;
+    }
     while (slices.isEmpty() && windows.hasNext()) {
-      planWindow(windows.next());
+      WindowTable window = windows.next();
+      setPinnedWindow(window);
+      planWindow(window);
     }
     if (slices.isEmpty()) {
+      setPinnedWindow(null);
       return true;
     }
     slices.remove().run();
     return false;
+  }
+
+  private void setPinnedWindow(@Nullable WindowTable window) {
+    if (pinnedWindow != null) {
+      pinnedWindow.pinCount--;
+    }
+    pinnedWindow = window;
+    if (window != null) {
+      window.pinCount++;
+    }
   }
 
   private void planWindow(WindowTable window) {
@@ -85,81 +110,74 @@ public final class PartitionCloser {
       slices.add(() -> table.removeWindow(window));
       return;
     }
-    table.accessPartitions(window, window.getPartitionCount());
-    boolean isScanNeeded = !window.spills.isEmpty() && (isWhole || findProbedKeys(window) == null);
+    table.accessWindow(window, window.getPartitionCount());
     if (finisher == null || !isFinishing) {
-      if (isScanNeeded) {
-        slices.addAll(table.getLoader().planRemoval(window, block -> matchRows(block, false)));
-      }
       planRemoval(window, false);
-    } else if (isScanNeeded) {
-      planKeyRanges(window, isWhole, finisher);
+    } else if (window.uncachedCount > 0 && (isWhole || findProbedKeys(window) == null)) {
+      slices.add(() -> planStoredOutput(window, isWhole, finisher));
     } else {
       planFinalOutput(window, isWhole, finisher);
     }
   }
 
-  /** Finishes the partitions of a window that does not fit the heap, one key range at a time. */
-  private void planKeyRanges(WindowTable window, boolean isWhole, Finisher target) {
-    MemoryBudget budget = table.getLoader().getTarget().budget();
-    if (budget.allowsSpillBeforeClose(window.estimateBytes())) {
-      table.spillWindow(window);
-    }
-    KeyRangeLoader ranges =
-        new KeyRangeLoader(
-            table,
-            window,
-            block ->
-                isStateRetained
-                    ? matchRows(block, isWhole)
-                        .and(table.getLoader().findFinishedRows(block).negate())
-                    : matchRows(block, isWhole));
-    budget.beginWindowClose(table);
-    slices.addAll(ranges.planFirstScan());
-    slices.add(() -> planNextRange(window, isWhole, target, ranges));
-  }
-
-  private void planNextRange(
-      WindowTable window, boolean isWhole, Finisher target, KeyRangeLoader ranges) {
-    slices.addAll(ranges.planNextRange());
-    if (ranges.isLastRange()) {
+  /** Sorts the matching keys of a window that is partly on disk, and loads them in that order. */
+  private void planStoredOutput(WindowTable window, boolean isWhole, Finisher target) {
+    KeySorter sorter = new KeySorter(table.getStoredPartitions());
+    for (int[] chunk : splitIntoChunks(window, window.getLiveSlots(StateLayout.FINISHED))) {
       slices.add(
-          () -> {
-            planFinalOutput(window, isWhole, target);
-            slices.add(() -> table.getLoader().getTarget().budget().endWindowClose(table));
-          });
-      return;
+          () ->
+              collectKeys(
+                  new Slots(table.getStore(), chunk),
+                  table.readKeys(window, chunk),
+                  isWhole,
+                  sorter));
     }
     slices.add(
+        () -> startScan(window, (slots, keys) -> collectKeys(slots, keys.get(), isWhole, sorter)));
+    slices.add(
         () -> {
-          int[] slots =
-              SlotSorter.sortSlots(
-                  table.getStore(),
-                  window,
-                  filterSlots(
-                      window,
-                      selectSlots(window, StateLayout.FINISHED, isWhole),
-                      keys -> row -> ranges.isWithinBound(keys, row)));
-          planChunks(window, slots, target);
-          slices.add(
-              () -> {
-                evictFinishedPartitions(window, isWhole);
-                planNextRange(window, isWhole, target, ranges);
-              });
+          setPinnedWindow(null);
+          repeatedSlice = () -> sorter.visitNextKeys(keys -> finishKeys(window, keys, target));
+        });
+    slices.add(
+        () -> {
+          setPinnedWindow(window);
+          window.isFinished = isWhole;
+          planRemoval(window, isWhole);
         });
   }
 
-  private void evictFinishedPartitions(WindowTable window, boolean isWhole) {
-    if (isStateRetained) {
-      table.spillWindow(window);
-    } else {
-      int[] unfinished = selectSlots(window, StateLayout.FINISHED, isWhole);
-      Arrays.sort(unfinished);
-      removeSlots(
+  private void collectKeys(Slots slots, Batch keys, boolean isWhole, KeySorter sorter) {
+    IntPredicate isMatch = matchRows(keys, isWhole);
+    for (int row = 0; row < slots.getCount(); row++) {
+      if ((slots.getWords(row)[slots.getOffset(row)] & StateLayout.FINISHED) == 0
+          && isMatch.test(row)) {
+        sorter.addKey(keys, row, table.getStore().estimateSlotBytes(slots.slots[row]));
+      }
+    }
+  }
+
+  private void finishKeys(WindowTable window, Batch keys, Finisher target) {
+    int[] slots = Arrays.copyOf(table.find(keys).slots, keys.rowCount());
+    window.pinCount++;
+    splitIntoChunks(window, slots).forEach(chunk -> finishSlots(window, chunk, target));
+    window.pinCount--;
+  }
+
+  private void startScan(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    StoredPartitions stored = table.getStoredPartitions();
+    repeatedSlice =
+        new StoredScan(stored, window, stored.scanWindow(window), visitor)::visitNextChunk;
+  }
+
+  private void startStoredRemoval(WindowTable window) {
+    if (window.uncachedCount > 0 && findProbedKeys(window) == null) {
+      startScan(
           window,
-          Arrays.stream(selectSlots(window, 0, isWhole))
-              .filter(slot -> Arrays.binarySearch(unfinished, slot) < 0)
-              .toArray());
+          (slots, keys) ->
+              IntStream.range(0, slots.getCount())
+                  .filter(matchRows(keys.get(), false))
+                  .forEach(slots::removePartition));
     }
   }
 
@@ -173,11 +191,12 @@ public final class PartitionCloser {
 
   private void planRemoval(WindowTable window, boolean isWhole) {
     if (isStateRetained) {
-      // Ends the call even if no partition matches, so that the loaded windows can spill again.
+      // Ends the call even if no partition matches, so that loaded partitions can be evicted.
       slices.add(() -> {});
     } else if (isWhole) {
       slices.add(() -> table.removeWindow(window));
     } else {
+      slices.add(() -> startStoredRemoval(window));
       slices.add(() -> removeMatchingPartitions(window));
     }
   }

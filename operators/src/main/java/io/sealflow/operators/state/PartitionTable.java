@@ -4,11 +4,13 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.StateStatistics;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * State by key, in one hash table per value of the window fields. The window is therefore not
  * stored with each key, and closing it frees its state without inspecting keys. Short windows can
- * be coalesced instead; see {@link WindowIndex}.
+ * be coalesced instead; see {@link WindowIndex}. A table that belongs to a {@link StateCache} has
+ * only some of its partitions in memory.
  */
 public final class PartitionTable {
   /** The slots that one slice of a longer visit covers. */
@@ -29,13 +32,15 @@ public final class PartitionTable {
   /** The heap of a window apart from its slots, also while it is on disk. */
   private static final long WINDOW_BYTES = 640;
 
-  /** A search for idle windows inspects at most this many for each accessed row. */
+  /** A search for evictable windows inspects at most this many for each accessed row. */
   private static final int SCANNED_WINDOWS_PER_ROW = 2;
+
+  /** Up to this many windows are searched at any time. */
+  private static final int MAX_UNTHROTTLED_WINDOW_COUNT = 64;
 
   /** A probe for one key costs about as much as a visit of this many partitions. */
   private static final int VISITS_PER_PROBE = 2;
 
-  private final PartitionLoader loader = new PartitionLoader(this);
   private final WindowIndex windows;
   private final List<Field> fields;
   private final int[] windowColumns;
@@ -51,16 +56,16 @@ public final class PartitionTable {
   /** The rows that have been probed or closed; the clock by which windows become idle. */
   private long accessCount;
 
+  private long probeCount;
   private long nextScanAccessCount;
 
-  /**
-   * The bytes of whole windows that probes have loaded and that later rows have not yet paid for.
-   * Until they have, a probe loads only its own partitions.
-   */
-  private long loadDebtBytes;
+  /** Whether a visit in slices needs every partition to stay where it is. */
+  private boolean isPinned;
 
-  // The heap that spilled open windows took, and that retained windows take.
-  private long spilledBytes;
+  /** The partitions of open windows that are only on disk. */
+  private long uncachedOpenCount;
+
+  /** The heap that retained windows take. */
   private long retainedBytes;
 
   /**
@@ -120,47 +125,34 @@ public final class PartitionTable {
     visitPartitions(0, 1, visitor);
   }
 
-  /** Visits the partitions in a range of each window's slots, given as fractions from 0 to 1. */
+  /**
+   * Visits a range of each window's partitions, given as fractions from 0 to 1. Consecutive ranges
+   * from 0 to 1 visit each partition once, because the table evicts nothing between them.
+   */
   public void visitPartitions(
       double fromFraction, double toFraction, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    setPinned(true);
     visitPartitions(fromFraction, toFraction, _ -> true, visitor);
+    setPinned(toFraction < 1);
   }
 
-  /** A spilled window is visited as a whole, at the end of a round. */
+  void setPinned(boolean isNowPinned) {
+    isPinned = isNowPinned;
+  }
+
   void visitPartitions(
       double fromFraction,
       double toFraction,
       Predicate<Batch> windowFilter,
       BiConsumer<Slots, Supplier<Batch>> visitor) {
     for (WindowTable window : getWindows()) {
-      if (!windowFilter.test(window.getRange().minimums())) {
-        continue;
-      }
-      if (window.spills.isEmpty()) {
-        // It stays in memory until the round has ended.
-        accessWindow(window, 0);
+      if (windowFilter.test(window.getRange().minimums())) {
         visitWindow(window, fromFraction, toFraction, visitor);
-      } else if (toFraction == 1) {
-        visitSpilledWindow(window, visitor);
-      }
-      if (windowColumns.length > 0 && window.getPartitionCount() == 0) {
-        removeWindow(window);
+        if (windowColumns.length > 0 && window.getPartitionCount() == 0) {
+          removeWindow(window);
+        }
       }
     }
-  }
-
-  /** Each part that has been visited is written again, so that the window need not fit. */
-  private void visitSpilledWindow(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
-    accessPartitions(window, 0);
-    for (Runnable load : loader.planLoad(window, _ -> _ -> true)) {
-      if (window.estimateBytes() > loader.getPartBytes()) {
-        visitWindow(window, 0, 1, visitor);
-        spillWindow(window);
-      }
-      load.run();
-    }
-    visitWindow(window, 0, 1, visitor);
-    spillWindow(window);
   }
 
   /**
@@ -172,28 +164,22 @@ public final class PartitionTable {
   }
 
   /**
-   * Returns slices of a few milliseconds each, which together visit the partitions of one window. A
-   * window that does not fit the heap is visited in the first slice.
+   * Returns slices of a few milliseconds each, which together visit the partitions of one window.
    */
   public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
     WindowTable window = windows.findTable(windowValues);
     if (window == null) {
       return List.of();
     }
-    int count =
-        Math.ceilDiv(Math.max(window.getCapacity(), window.getPartitionCount()), SLOTS_PER_SLICE);
-    AtomicBoolean isVisited = new AtomicBoolean();
+    int count = (int) Math.ceilDiv(window.getCapacity() + window.uncachedCount, SLOTS_PER_SLICE);
     return IntStream.range(0, count)
         .<Runnable>mapToObj(
             slice ->
                 () -> {
-                  if (slice == 0 && !loader.canLoadWindow(window)) {
-                    visitSpilledWindow(window, visitor);
-                    isVisited.set(true);
-                  } else if (!isVisited.get()) {
-                    accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
-                    visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
-                  }
+                  window.pinCount += slice == 0 ? 1 : 0;
+                  accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
+                  visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
+                  window.pinCount -= slice == count - 1 ? 1 : 0;
                 })
         .toList();
   }
@@ -210,7 +196,7 @@ public final class PartitionTable {
     }
     return List.of(
         () -> {
-          accessPartitions(window, window.getPartitionCount());
+          accessWindow(window, window.getPartitionCount());
           int[] found = findLiveSlots(window, keys, 0);
           for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
             int[] chunk =
@@ -232,7 +218,7 @@ public final class PartitionTable {
     for (int from = 0; from < keys.rowCount(); from += Slots.CHUNK_ROW_COUNT) {
       Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
       reserveRows(chunk.rowCount());
-      loader.loadKeys(new WindowTable[] {window}, chunk);
+
       probeRows(new WindowTable[] {window}, chunk, false);
       for (int row = 0; row < chunk.rowCount(); row++) {
         if (slots[row] != SlotStore.NO_SLOT
@@ -249,6 +235,7 @@ public final class PartitionTable {
       double fromFraction,
       double toFraction,
       BiConsumer<Slots, Supplier<Batch>> visitor) {
+    window.pinCount++;
     int end = (int) (toFraction * window.getCapacity());
     for (int from = (int) (fromFraction * window.getCapacity());
         from < end;
@@ -259,6 +246,10 @@ public final class PartitionTable {
         visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
       }
     }
+    if (window.uncachedCount > 0) {
+      StoredScan.visitRange(getStoredPartitions(), window, fromFraction, toFraction, visitor);
+    }
+    window.pinCount--;
     if (toFraction == 1) {
       window.shrinkIfSparse();
     }
@@ -266,13 +257,37 @@ public final class PartitionTable {
 
   /** Returns an estimate of the heap of the partitions, except those of {@link #retainWindows}. */
   public long estimateBytes() {
-    return Math.max(
-        0, store.estimateBytes() + WINDOW_BYTES * windows.getTableCount() - retainedBytes);
+    return Math.max(0, estimateCacheBytes() - retainedBytes);
   }
 
-  /** Returns what {@link #estimateBytes} would add if the spilled windows were loaded. */
+  long estimateCacheBytes() {
+    return store.estimateBytes()
+        + WINDOW_BYTES * windows.getTableCount()
+        + (store.stored == null ? 0 : store.stored.entries.getBufferBytes());
+  }
+
+  public StateStatistics getStatistics() {
+    StoredPartitions stored = store.stored;
+    return new StateStatistics(
+        estimateCacheBytes(),
+        stored == null ? 0 : stored.entries.getDiskBytes(),
+        probeCount,
+        stored == null ? 0 : stored.missCount);
+  }
+
+  /**
+   * Evicts from this table if its engine has too much state in memory. That invalidates its {@link
+   * Slots}, and no others.
+   */
+  public void evictExcess() {
+    if (store.stored != null) {
+      store.stored.cache.evictExcess(store.stored);
+    }
+  }
+
+  /** Returns what {@link #estimateBytes} would add if the partitions on disk were loaded. */
   public long getSpilledBytes() {
-    return spilledBytes;
+    return store.stored == null ? 0 : uncachedOpenCount * store.stored.partitionBytes;
   }
 
   /** Declares that the windows which {@code selector} matches completely will never be freed. */
@@ -281,88 +296,43 @@ public final class PartitionTable {
     for (WindowTable window : windows.getTables()) {
       if (!window.isRetained
           && window.getRange().matchSelector(selector) == PartitionSelector.Match.ALL) {
-        countSpills(window, -1);
+        uncachedOpenCount -= window.uncachedCount;
         window.isRetained = true;
       }
       retainedBytes += window.isRetained ? WINDOW_BYTES + window.estimateBytes() : 0;
     }
   }
 
-  /**
-   * Returns the windows that have partitions in memory and can spill, least recently used first.
-   */
-  List<WindowTable> findSpillableWindows() {
-    if (accessCount < nextScanAccessCount) {
+  /** Returns the windows whose slots no sliced task depends on, least recently used first. */
+  List<WindowTable> findEvictableWindows() {
+    if (isPinned
+        || (accessCount < nextScanAccessCount
+            && windows.getTableCount() > MAX_UNTHROTTLED_WINDOW_COUNT)) {
       return List.of();
     }
     nextScanAccessCount = accessCount + windows.getTableCount() / SCANNED_WINDOWS_PER_ROW;
     return windows.getTables().stream()
-        .filter(window -> !window.isRetained && window.getLiveCount() > 0)
+        .filter(window -> window.pinCount == 0 && window.getLiveCount() > 0)
         .sorted(Comparator.comparingLong(window -> window.lastAccessCount))
         .toList();
   }
 
   /**
    * Returns whether no access has reached {@code window} while others got half as many rows as it
-   * has partitions. No sliced task holds its slot numbers then.
+   * has partitions.
    */
   boolean isIdle(WindowTable window) {
     return accessCount - window.lastAccessCount > window.getLiveCount() / 2;
   }
 
-  /** Moves the partitions of {@code window} that are in memory to a new spill. */
-  void spillWindow(WindowTable window) {
-    if (window.getLiveCount() == 0) {
-      return;
-    }
-    store.sharesArrays = false;
-    SpillTarget target = loader.getTarget();
-    SpilledPartitions spilled =
-        new SpillWriter(target.files().get()).writeWindow(target.sharers(), window);
-    window.spills.add(spilled);
-    if (window.isRetained) {
-      retainedBytes -= spilled.estimateHeapBytes();
-    } else {
-      spilledBytes += spilled.estimateHeapBytes();
-    }
-    window.freePages();
-    store.dropSparePages();
+  void addRetainedBytes(WindowTable window, long deltaBytes) {
+    retainedBytes += window.isRetained ? deltaBytes : 0;
   }
 
-  /**
-   * Loads {@code window} if it is on disk, and records an access to {@code rowCount} of its rows.
-   */
-  void accessWindow(WindowTable window, int rowCount) {
-    if (!window.spills.isEmpty()) {
-      loader.loadWindow(window);
-    }
-    accessPartitions(window, rowCount);
-  }
-
-  /** As {@link #accessWindow}, but a window that does not fit the heap stays on disk. */
-  void accessPartitions(WindowTable window, int rowCount) {
-    if (!window.spills.isEmpty() && loader.canLoadWindow(window)) {
-      loader.loadWindow(window);
-    }
+  /** Records an access to {@code rowCount} rows of {@code window}. */
+  void accessWindow(WindowTable window, long rowCount) {
     accessCount += rowCount;
-    window.recordAccess(accessCount);
-  }
-
-  /**
-   * Runs {@code load}, which moves partitions of {@code window} into memory and counts as no
-   * access.
-   */
-  void recordLoad(WindowTable window, Runnable load) {
-    boolean isFinished = window.isFinished;
-    long previousAccessCount = accessCount;
-    long previousBytes = store.estimateBytes();
-    countSpills(window, -1);
-    load.run();
-    countSpills(window, 1);
-    window.isFinished = isFinished;
-    accessCount = previousAccessCount;
-    window.recordAccess(accessCount);
-    retainedBytes += window.isRetained ? store.estimateBytes() - previousBytes : 0;
+    window.lastAccessCount = accessCount;
   }
 
   /**
@@ -372,19 +342,14 @@ public final class PartitionTable {
     return encodeKeyValues(keys.project(keyColumns));
   }
 
-  /** Returns the indexes of the fields that a slot stores, in the sort order of a close. */
-  int[] getKeyColumns() {
-    return keyColumns.clone();
-  }
-
   EncodedKeys encodeKeyValues(Batch keyValues) {
     return EncodedKeys.encode(store.format.keyFields(), keyValues, hashes);
   }
 
-  void countSpills(WindowTable window, int sign) {
-    if (!window.isRetained) {
-      spilledBytes += sign * window.estimateSpilledBytes();
-    }
+  /** Adds to the partitions of {@code window} that are only on disk. */
+  void countUncached(WindowTable window, long deltaCount) {
+    window.uncachedCount += deltaCount;
+    uncachedOpenCount += window.isRetained ? 0 : deltaCount;
   }
 
   /**
@@ -408,8 +373,17 @@ public final class PartitionTable {
     return windowColumns.clone();
   }
 
-  PartitionLoader getLoader() {
-    return loader;
+  /** The table must belong to a {@link StateCache}. */
+  StoredPartitions getStoredPartitions() {
+    return Objects.requireNonNull(store.stored);
+  }
+
+  boolean hasFiles() {
+    return store.stored != null && store.stored.entries.getRunCount() > 0;
+  }
+
+  boolean isCoalescing() {
+    return windows.isCoalescing();
   }
 
   SlotStore getStore() {
@@ -441,8 +415,7 @@ public final class PartitionTable {
       if (windows.isCoalescing() && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
         window = getWindow(windowValues, row, true);
       }
-      window.recordAccess(accessCount);
-      window.isBeingRestored = true;
+      window.lastAccessCount = accessCount;
       slots[row] = window.findSlot(encoded, row, hashes[row], true);
     }
     return new Slots(store, Arrays.copyOf(slots, rowCount));
@@ -464,26 +437,38 @@ public final class PartitionTable {
 
   /** Removes a window. Its pages are kept for the next new window, in place of an earlier one's. */
   void removeWindow(WindowTable window) {
+    if (hasFiles()) {
+      // The range includes the gaps to both neighbors, so that no empty extent retains a file.
+      getStoredPartitions()
+          .deleteBetween(windows.findPreviousTable(window), windows.findNextTable(window));
+    }
+    freeWindow(window);
+  }
+
+  /** As {@link #removeWindow}, but leaves the entries on disk. */
+  void freeWindow(WindowTable window) {
     windows.removeTable(window);
-    countSpills(window, -1);
-    window.spills.forEach(spilled -> spilled.getFile().removeReference());
+    countUncached(window, -window.uncachedCount);
     store.dropSparePages();
     window.freePages();
   }
 
   /** Returns all key columns of {@code windowSlots}, in the order of the table's fields. */
   Batch readKeys(WindowTable window, int[] windowSlots) {
+    return joinKeys(
+        window.windowValues.gather(new int[windowSlots.length], 0, windowSlots.length),
+        store.readKeys(windowSlots));
+  }
+
+  private Batch joinKeys(Batch windowValues, Batch keyValues) {
     Column[] columns = new Column[fields.size()];
-    Batch windowValues =
-        window.windowValues.gather(new int[windowSlots.length], 0, windowSlots.length);
     for (int index = 0; index < windowColumns.length; index++) {
       columns[windowColumns[index]] = windowValues.getColumn(index);
     }
-    Batch keys = store.readKeys(windowSlots);
     for (int index = 0; index < keyColumns.length; index++) {
-      columns[keyColumns[index]] = keys.getColumn(index);
+      columns[keyColumns[index]] = keyValues.getColumn(index);
     }
-    return Batch.of(windowSlots.length, columns);
+    return Batch.of(keyValues.rowCount(), columns);
   }
 
   private void reserveRows(int rowCount) {
@@ -498,14 +483,13 @@ public final class PartitionTable {
     int rowCount = keys.rowCount();
     reserveRows(rowCount);
     accessCount += rowCount;
-    loadDebtBytes =
-        Math.max(0, loadDebtBytes - (long) WindowSpiller.LOADED_BYTES_PER_ROW * rowCount);
-    if (windowColumns.length > 0) {
+    probeCount += rowCount;
+    if (store.stored != null) {
       store.sampleObjects(rowCount);
     }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
     Batch keyValues = keys.project(keyColumns);
-    loader.loadKeys(rowWindows, keyValues);
+
     if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
       probeDictionary(rowWindows, keyValues, isInserting);
     } else {
@@ -547,7 +531,43 @@ public final class PartitionTable {
 
   private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
     EncodedKeys encoded = encodeKeyValues(keys);
-    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting, slots, offsets);
+    boolean isCached = true;
+    for (WindowTable window : rowWindows) {
+      isCached &= window.uncachedCount == 0;
+    }
+    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting && isCached, slots, offsets);
+    if (!isCached) {
+      resolveMisses(rowWindows, keys, encoded, isInserting);
+    }
+  }
+
+  /** Reads the rows that have no slot from disk, all together, and perhaps inserts the others. */
+  private void resolveMisses(
+      WindowTable[] rowWindows, Batch keys, EncodedKeys encoded, boolean isInserting) {
+    int windowMask = rowWindows.length > 1 ? -1 : 0;
+    int[] absentRows =
+        IntStream.range(0, keys.rowCount())
+            .filter(row -> slots[row] == SlotStore.NO_SLOT)
+            .toArray();
+    int[] rows =
+        windowMask == 0
+            ? absentRows
+            : Arrays.stream(absentRows).filter(row -> rowWindows[row].uncachedCount > 0).toArray();
+    if (rows.length > 0) {
+      Batch windowValues =
+          windowMask == 0
+              ? rowWindows[0].windowValues.gather(new int[rows.length], 0, rows.length)
+              : BatchBuilder.concatenate(
+                  Arrays.stream(rows).mapToObj(row -> rowWindows[row].windowValues).toList());
+      getStoredPartitions()
+          .loadPartitions(
+              joinKeys(windowValues, keys.gather(rows, 0, rows.length)),
+              index -> rowWindows[rows[index] & windowMask].insertStoredKey(encoded, rows[index]));
+    }
+    for (int row : absentRows) {
+      slots[row] = rowWindows[row & windowMask].findSlot(encoded, row, isInserting);
+      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+    }
   }
 
   /** Returns the window of each row, or only one if all rows are in it. */
@@ -558,7 +578,7 @@ public final class PartitionTable {
             ? null
             : EncodedKeys.encode(windowFields, values, hashes);
     if (encoded == null || encoded.isConstant(rowCount)) {
-      return new WindowTable[] {loadWindow(values, 0, isInserting)};
+      return new WindowTable[] {resolveWindow(values, 0, isInserting)};
     }
     WindowTable[] rowWindows = new WindowTable[rowCount];
     int[] recentRows = new int[RECENT_WINDOW_COUNT];
@@ -572,24 +592,19 @@ public final class PartitionTable {
         rowWindows[row] = rowWindows[recentRows[recent]];
       } else {
         recentRows[lookupCount++ % RECENT_WINDOW_COUNT] = row;
-        rowWindows[row] = loadWindow(values, row, isInserting);
+        rowWindows[row] = resolveWindow(values, row, isInserting);
       }
     }
     return rowWindows;
   }
 
-  private WindowTable loadWindow(Batch values, int row, boolean isInserting) {
+  private WindowTable resolveWindow(Batch values, int row, boolean isInserting) {
     WindowTable window = getWindow(values, row, isInserting);
-    if (loadDebtBytes == 0) {
-      long previousSpilledBytes = spilledBytes;
-      accessPartitions(window, 0);
-      loadDebtBytes = previousSpilledBytes - spilledBytes;
-    }
-    window.recordAccess(accessCount);
+    window.lastAccessCount = accessCount;
     return window;
   }
 
-  private WindowTable getWindow(Batch values, int row, boolean isInserting) {
+  WindowTable getWindow(Batch values, int row, boolean isInserting) {
     Batch windowValues = values.gather(new int[] {row}, 0, 1);
     WindowTable window =
         isInserting

@@ -4,17 +4,15 @@ import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
-import java.io.IOException;
+import io.sealflow.store.StoreCursor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Divides oversized ranges of coalesced windows at their median, so that a step which closes part
- * of a range scans a bounded amount of open state. Spilled partitions are neither loaded nor
- * rewritten: both parts refer to the same spill, and each marks the other's partitions as removed.
+ * of a range scans a bounded amount of open state. Partitions on disk are only counted.
  */
 final class RangeSplitter {
   private final PartitionTable table;
@@ -29,12 +27,14 @@ final class RangeSplitter {
     for (WindowTable source = windows.pollOversizedTable();
         source != null;
         source = windows.pollOversizedTable()) {
-      List<WindowTable> parts = source.getPartitionCount() == 0 ? List.of() : splitRange(source);
-      table.removeWindow(source);
-      for (WindowTable part : parts) {
-        windows.addTable(part);
-        table.countSpills(part, 1);
+      if (source.getPartitionCount() == 0) {
+        table.removeWindow(source);
+        continue;
       }
+      List<WindowTable> parts = splitRange(source);
+      // The parts take over the entries on disk.
+      table.freeWindow(source);
+      parts.forEach(windows::addTable);
     }
   }
 
@@ -42,35 +42,47 @@ final class RangeSplitter {
   private List<WindowTable> splitRange(WindowTable source) {
     int[] slots = source.getLiveSlots(0);
     Batch residentValues = table.readKeys(source, slots).project(table.getWindowColumns());
-    List<WindowTable> parts = createParts(appendSpilledValues(residentValues, source));
+    Batch storedValues = readStoredValues(source);
+    List<WindowTable> parts =
+        createParts(BatchBuilder.concatenate(List.of(residentValues, storedValues)));
     for (WindowTable part : parts) {
       part.copySlots(
           IntStream.range(0, slots.length)
               .filter(row -> part.getRange().containsRow(residentValues, row))
               .map(row -> slots[row])
               .toArray());
-      source.spills.forEach(spilled -> shareSpill(spilled, part));
+      if (source.storedCount > 0) {
+        countStoredPartitions(part, storedValues);
+      }
       part.isFinished = source.isFinished;
       part.lastAccessCount = source.lastAccessCount;
-      part.isBeingRestored = source.isBeingRestored;
     }
     return parts;
   }
 
-  private Batch appendSpilledValues(Batch residentValues, WindowTable source) {
+  /** Returns the window fields of each partition that {@code source} has on disk. */
+  private Batch readStoredValues(WindowTable source) {
     BatchBuilder builder =
-        new BatchBuilder(residentValues.columns().stream().map(Column::type).toList());
-    builder.addRange(residentValues, 0, residentValues.rowCount());
-    for (SpilledPartitions spilled : source.spills) {
-      scanSpill(
-          spilled,
-          values ->
-              row -> {
-                builder.addRange(values, row, row + 1);
-                return false;
-              });
+        new BatchBuilder(source.windowValues.columns().stream().map(Column::type).toList());
+    if (source.storedCount > 0) {
+      StoredPartitions stored = table.getStoredPartitions();
+      for (StoreCursor cursor = stored.scanWindow(source); cursor.moveNext(); ) {
+        builder.addRange(stored.keyCodec.decodeWindow(cursor.getKey()), 0, 1);
+      }
     }
     return builder.build();
+  }
+
+  private void countStoredPartitions(WindowTable part, Batch storedValues) {
+    part.storedCount +=
+        IntStream.range(0, storedValues.rowCount())
+            .filter(row -> part.getRange().containsRow(storedValues, row))
+            .count();
+    long cachedCount =
+        Arrays.stream(part.getLiveSlots(0))
+            .filter(slot -> table.getStore().flags.hasFlag(slot, CacheFlags.STORED))
+            .count();
+    table.countUncached(part, part.storedCount - cachedCount);
   }
 
   /** Returns two empty tables whose ranges cover {@code values}, or one if all rows are equal. */
@@ -101,28 +113,5 @@ final class RangeSplitter {
       }
     }
     return parts;
-  }
-
-  private void shareSpill(SpilledPartitions spilled, WindowTable part) {
-    SpilledPartitions copy = spilled.createCopy();
-    scanSpill(copy, values -> row -> !part.getRange().containsRow(values, row));
-    if (copy.getPartitionCount() == 0) {
-      copy.getFile().removeReference();
-    } else {
-      part.spills.add(copy);
-    }
-  }
-
-  /** Removes the partitions that {@code removalFilter} selects by a block's window fields. */
-  private void scanSpill(SpilledPartitions spilled, Function<Batch, IntPredicate> removalFilter) {
-    int[] windowColumns = table.getWindowColumns();
-    try (SpillReader reader = new SpillReader()) {
-      for (int index = 0; index < spilled.getBucketCount(); index++) {
-        spilled.drainBucket(
-            reader, index, block -> removalFilter.apply(block.project(windowColumns)), _ -> {});
-      }
-    } catch (IOException exception) {
-      throw new IllegalStateException("the state cannot be decoded: " + exception, exception);
-    }
   }
 }

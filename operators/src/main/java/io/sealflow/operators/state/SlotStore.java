@@ -38,6 +38,10 @@ final class SlotStore {
   final int pageShift;
   final int slotMask;
   final KeyStrings keyStrings;
+  final CacheFlags flags = new CacheFlags();
+
+  /** Null unless the table belongs to a {@link StateCache}. */
+  @Nullable StoredPartitions stored;
 
   /** For each page, the array that holds it, and its first word there. */
   long[][] pages;
@@ -56,6 +60,7 @@ final class SlotStore {
    */
   boolean sharesArrays = true;
 
+  private boolean reusesSharedArrays = true;
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -121,9 +126,28 @@ final class SlotStore {
 
   /** Must be called before any of the first {@code count} of {@code slots} changes. */
   void preserveSlots(int[] slots, int count) {
+    copyToSnapshot(slots, count);
+    flags.recordAccess(slots, count);
+  }
+
+  /** Must be called before any of them becomes clean, moves or is evicted. */
+  void copyToSnapshot(int[] slots, int count) {
     if (snapshot != null) {
       snapshot.preserveSlots(slots, count);
     }
+  }
+
+  boolean isLive(int slot) {
+    return (getPage(slot)[getOffset(slot) + format.keyWordCount()] & StateLayout.LIVE) != 0;
+  }
+
+  boolean isPageEmpty(int page) {
+    for (int index = 0; index < pageSlotCounts[page]; index++) {
+      if (isLive((page << pageShift) + index)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Must be called before the pages of {@code window} are freed. */
@@ -242,7 +266,8 @@ final class SlotStore {
     addObjectBytes(page, -pageObjectBytes[page]);
     opaqueCount -= pageOpaqueCounts[page];
     pageOpaqueCounts[page] = 0;
-    if (pageSlotCounts[page] > slotMask) {
+    if (pageSlotCounts[page] > slotMask
+        && (reusesSharedArrays || pages[page].length == stride << pageShift)) {
       sparePages.push(new Extent(pages[page], pageStarts[page]));
       newSpareCount++;
     }
@@ -309,6 +334,27 @@ final class SlotStore {
                 == extent.array.length / (stride << pageShift));
   }
 
+  /**
+   * As {@link #dropSparePages}, after an eviction. If many stay, shared arrays are not used again,
+   * so that they become garbage once each lane has been rebuilt.
+   */
+  void releaseSparePages() {
+    dropSparePages();
+    if (!sharesArrays && sparePages.size() > (slotCount >> pageShift) / 2) {
+      reusesSharedArrays = false;
+      sparePages.clear();
+    }
+  }
+
+  long estimateSlotBytes(int slot) {
+    long byteCount = estimateBytes(1, 0);
+    for (int index = 0; index < objectStride; index++) {
+      long valueBytes = ObjectSizes.estimateBytes(getObject(slot, index));
+      byteCount += valueBytes == ObjectSizes.OPAQUE ? objectSizes.getMeanOpaqueBytes() : valueBytes;
+    }
+    return byteCount;
+  }
+
   /** Returns false if all objects in the page of {@code slot} are null. */
   boolean mayHaveObjects(int slot) {
     return objectPages[slot >>> pageShift] != null;
@@ -354,6 +400,7 @@ final class SlotStore {
       setObject(target, index, getObject(source, index));
     }
     keyStrings.copyStrings(source, target);
+    flags.setFlags(target, flags.getFlags(source));
   }
 
   /** Returns the hash of the key in {@code slot}, as {@link EncodedKeys#computeHashes} does. */

@@ -5,6 +5,8 @@ import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
 
 /**
@@ -20,6 +22,23 @@ final class StateInput extends DataInputStream {
   StateInput(InputStream bytes, Map<String, String> sharedStrings) {
     super(bytes);
     this.sharedStrings = sharedStrings;
+  }
+
+  /** Decodes all bytes with {@code codec}, which belongs to the field {@code fieldName}. */
+  Object readObject(Codec<Object> codec, String fieldName) throws IOException {
+    Object value;
+    try {
+      value = Codec.STRING.equals((Object) codec) ? readString(this) : codec.read(this);
+    } catch (UncheckedIOException exception) {
+      // Unchecked, it would pass for a disk error, which stops the node.
+      throw new IOException("the codec of the " + fieldName + " threw " + exception, exception);
+    }
+    if (read() >= 0) {
+      throw new IOException(
+          "the codec of the %s wrote %d more bytes than it read"
+              .formatted(fieldName, 1 + transferTo(OutputStream.nullOutputStream())));
+    }
+    return value;
   }
 
   /** Reads a value of {@link Codec#STRING}. A {@code StateInput} returns recent strings again. */

@@ -1,20 +1,18 @@
 package io.sealflow.operators.state;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the partitions that a table has at one moment, while the table continues to change. A scan
- * writes them block by block. A partition that is about to be accessed before the scan has reached
- * it is written first. So each one is written exactly once, and none is copied in memory
- * (journal/sliced-checkpoints.md).
+ * Writes the dirty partitions that a table has at one moment, while the table continues to change.
+ * The others are in its {@link #getFiles files}. A scan writes them block by block. A partition
+ * that is about to be accessed before the scan has reached it is written first. So each one is
+ * written exactly once, and none is copied in memory (journal/sliced-checkpoints.md).
  */
 public final class TableSnapshot implements AutoCloseable {
 
@@ -33,16 +31,13 @@ public final class TableSnapshot implements AutoCloseable {
     }
   }
 
-  private static final int COPIED_BYTES_PER_CALL = 64 << 10;
-
   private final SlotStore store;
   private final BlockEncoder encoder;
   private final BlockSink sink;
   private final int blockSlotCount;
   private final Map<WindowTable, WindowScan> scans = new LinkedHashMap<>();
 
-  /** What was on disk at the start. Each holds a reference to its file. */
-  private final Queue<SpilledPartitions> spills = new ArrayDeque<>();
+  private final @Nullable TableFiles files;
 
   /** One bit for each slot number of the start; it is clear once the slot needs no writing. */
   private final long[] pendingBits;
@@ -62,18 +57,20 @@ public final class TableSnapshot implements AutoCloseable {
     excludeSlot(SlotStore.NO_SLOT);
     for (WindowTable window : table.getWindows()) {
       scans.put(window, new WindowScan(window.getPagesByLane()));
-      window.spills.forEach(spilled -> spills.add(spilled.createCopy()));
     }
+    files = store.stored == null ? null : store.stored.describeFiles();
     store.snapshot = this;
+  }
+
+  /** Returns null if the blocks have all partitions. */
+  public @Nullable TableFiles getFiles() {
+    return files;
   }
 
   /** Writes one block, or some small ones; returns true when all partitions have been written. */
   public boolean writeNextBlock() throws IOException {
     throwFailure(failure);
-    if (!spills.isEmpty()) {
-      copySpilledBlocks();
-      return false;
-    }
+
     Iterator<Map.Entry<WindowTable, WindowScan>> remaining = scans.entrySet().iterator();
     if (remaining.hasNext()) {
       Map.Entry<WindowTable, WindowScan> first = remaining.next();
@@ -95,24 +92,10 @@ public final class TableSnapshot implements AutoCloseable {
     }
   }
 
-  private void copySpilledBlocks() throws IOException {
-    SpilledPartitions spilled = spills.element();
-    try (SpillReader reader = new SpillReader()) {
-      for (long byteCount = 0;
-          byteCount < COPIED_BYTES_PER_CALL && spilled.getPartitionCount() > 0; ) {
-        byteCount += spilled.drainNextBucket(reader, sink);
-      }
-    }
-    if (spilled.getPartitionCount() == 0) {
-      spills.remove().getFile().removeReference();
-    }
-  }
-
   /** Stops observing the table. */
   @Override
   public void close() {
-    spills.forEach(spilled -> spilled.getFile().removeReference());
-    spills.clear();
+
     if (this.equals(store.snapshot)) {
       store.snapshot = null;
     }
@@ -162,7 +145,9 @@ public final class TableSnapshot implements AutoCloseable {
   }
 
   private int getPendingBit(int slot) {
-    return slot >>> 6 < pendingBits.length ? (int) (pendingBits[slot >>> 6] >>> slot) & 1 : 0;
+    return slot >>> 6 < pendingBits.length && !store.flags.hasFlag(slot, CacheFlags.CLEAN)
+        ? (int) (pendingBits[slot >>> 6] >>> slot) & 1
+        : 0;
   }
 
   /**

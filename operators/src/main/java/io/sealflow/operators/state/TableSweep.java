@@ -44,6 +44,8 @@ public final class TableSweep {
         double from = position;
         double to = Math.min(1, from + Math.min(remaining, sliceShare));
         table.visitPartitions(from, to, windowFilter, visitor);
+        // An eviction would let a complete round miss partitions.
+        table.setPinned(share >= 1 && to < 1);
         position = to % 1;
         remaining -= to == 1 ? 1 - from : sliceShare;
         return remaining <= 0 || (to == 1 && share >= 1);

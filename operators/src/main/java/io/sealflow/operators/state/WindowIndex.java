@@ -85,6 +85,16 @@ final class WindowIndex {
     return target;
   }
 
+  @Nullable WindowTable findPreviousTable(WindowTable table) {
+    Map.Entry<Batch, WindowTable> entry = tables.lowerEntry(table.windowValues);
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Nullable WindowTable findNextTable(WindowTable table) {
+    Map.Entry<Batch, WindowTable> entry = tables.higherEntry(table.windowValues);
+    return entry == null ? null : entry.getValue();
+  }
+
   void removeTable(WindowTable table) {
     tables.remove(table.windowValues);
     spanLimitedTables.remove(table);
@@ -110,7 +120,9 @@ final class WindowIndex {
     return null;
   }
 
-  /** Returns the size of {@code table}, including its spills, relative to that of a full one. */
+  /**
+   * Returns the size of {@code table}, including its part on disk, relative to that of a full one.
+   */
   private static double computeFillRatio(WindowTable table) {
     return Math.max(
         (double) table.getPartitionCount() / FULL_PARTITION_COUNT,
@@ -154,7 +166,7 @@ final class WindowIndex {
     // A newest window probably gets as many keys as the one before it.
     Map.Entry<Batch, WindowTable> previous = tables.lowerEntry(values);
     if (previous != null && tables.higherKey(values) == null) {
-      table.expectPartitions(previous.getValue().getPartitionCount());
+      table.expectPartitions(previous.getValue().getLiveCount());
     }
     tables.put(values, table);
     return table;

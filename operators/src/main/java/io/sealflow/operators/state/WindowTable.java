@@ -1,13 +1,14 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.protocol.batch.Batch;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +36,17 @@ final class WindowTable {
   /** Whether the window is closed, and no step will free it. */
   boolean isRetained;
 
-  /** The partitions that are on disk, oldest first. Others can be in memory. */
-  final List<SpilledPartitions> spills = new ArrayList<>();
+  /** The partitions that have a version on disk. */
+  long storedCount;
+
+  /** Those of them that have no slot. */
+  long uncachedCount;
 
   /** The table's count of accessed rows after the last access to this window. */
   long lastAccessCount;
 
-  /** Whether the last access restored a snapshot's block. No task holds slot numbers then. */
-  boolean isBeingRestored;
+  /** The sliced tasks that hold slot numbers or positions. They prevent eviction. */
+  int pinCount;
 
   /** Consumes the loads that only fetch buckets into the cache, so that the compiler keeps them. */
   long prefetchSink;
@@ -52,6 +56,7 @@ final class WindowTable {
   private int[] pages = new int[1];
   private int pageCount;
   private int liveCount;
+  private int nextEvictedLane;
   private @Nullable Map<SealKeyIndex.Owner, SealKeyIndex> sealKeyIndexes;
 
   WindowTable(Batch windowValues, SlotStore store) {
@@ -73,22 +78,13 @@ final class WindowTable {
     }
   }
 
-  void recordAccess(long accessCount) {
-    lastAccessCount = accessCount;
-    isBeingRestored = false;
-  }
-
   int getLiveCount() {
     return liveCount;
   }
 
-  /** Includes the partitions that are on disk. */
-  int getPartitionCount() {
-    int count = liveCount;
-    for (SpilledPartitions spilled : spills) {
-      count += spilled.getPartitionCount();
-    }
-    return count;
+  /** Includes the partitions that are only on disk. */
+  long getPartitionCount() {
+    return liveCount + uncachedCount;
   }
 
   /** Returns an estimate of the heap of the partitions that are in memory. */
@@ -99,7 +95,7 @@ final class WindowTable {
 
   /** Returns what {@link #estimateBytes} would add if all partitions were loaded. */
   long estimateSpilledBytes() {
-    return spills.stream().mapToLong(SpilledPartitions::estimateHeapBytes).sum();
+    return store.stored == null ? 0 : uncachedCount * store.stored.partitionBytes;
   }
 
   /** Returns the number of positions in the window's pages. */
@@ -137,6 +133,16 @@ final class WindowTable {
     return slot;
   }
 
+  /**
+   * Returns a slot for the key at {@code row}, whose partition is on disk and therefore not new.
+   */
+  int insertStoredKey(EncodedKeys keys, int row) {
+    boolean wasFinished = isFinished;
+    int slot = findSlot(keys, row, true);
+    isFinished = wasFinished;
+    return slot;
+  }
+
   /** Loads the first buckets of {@code hashes} in a loop whose cache misses overlap. */
   void prefetchBuckets(long[] hashes, int count) {
     long sum = 0;
@@ -150,7 +156,10 @@ final class WindowTable {
   void removeSlot(int slot) {
     long[] page = store.getPage(slot);
     int offset = store.getOffset(slot);
-    if ((page[offset + store.format.keyWordCount()] & StateLayout.LIVE) != 0) {
+    if (store.isLive(slot)) {
+      if (store.stored != null && store.flags.hasFlag(slot, CacheFlags.STORED)) {
+        store.stored.deletePartition(this, slot);
+      }
       long hash = store.computeHash(slot);
       KeyIndex index = getIndex(hash);
       index.removeSlot(hash, slot);
@@ -167,13 +176,63 @@ final class WindowTable {
     if (4L * liveCount >= (long) (pageCount - indexes.length) << store.pageShift) {
       return;
     }
+    rebuildWindow(getLiveSlots(0));
+    store.dropSparePages();
+  }
+
+  private void rebuildWindow(int[] keptSlots) {
     store.preserveWindow(this);
-    int[] oldSlots = getLiveSlots(0);
     int[] oldPages = Arrays.copyOf(pages, pageCount);
     resetIndexes();
-    copySlots(oldSlots);
+    copySlots(keptSlots);
     Arrays.stream(oldPages).forEach(store::freePage);
-    store.dropSparePages();
+  }
+
+  /**
+   * Frees slots of one lane, or of the whole window if that is small, and renumbers the others.
+   *
+   * @param evictor returns those of the ascending slots that stay, and writes the others to disk
+   */
+  void evictFromNextLane(UnaryOperator<int[]> evictor) {
+    int previousCount = liveCount;
+    if (indexes.length == 1 || liveCount <= MAX_UNDIVIDED_PAGE_COUNT << store.pageShift) {
+      rebuildWindow(evictor.apply(getLiveSlots(0)));
+    } else {
+      int[] slots = indexes[nextEvictedLane].getSlots();
+      Arrays.sort(slots);
+      rebuildLane(nextEvictedLane, slots, evictor.apply(slots));
+      nextEvictedLane = (nextEvictedLane + 1) % Lanes.COUNT;
+    }
+    Objects.requireNonNull(store.stored)
+        .table
+        .countUncached(this, previousCount - (long) liveCount);
+  }
+
+  private void rebuildLane(int lane, int[] oldSlots, int[] keptSlots) {
+    store.copyToSnapshot(oldSlots, oldSlots.length);
+    BitSet oldPages = new BitSet();
+    indexes[lane].pages.forEach(oldPages::set);
+    indexes[lane] =
+        KeyIndex.createFor(
+            keptSlots.length == 0 ? 0 : Math.max(keptSlots.length, 3 * (oldSlots.length / 4)));
+    sealKeyIndexes = null;
+    liveCount -= oldSlots.length;
+    copySlots(keptSlots);
+    for (int slot : oldSlots) {
+      denseKeys.setSlot(store.getPage(slot)[store.getOffset(slot)], SlotStore.NO_SLOT);
+      store.clearSlot(slot);
+      oldPages.set(slot >>> store.pageShift);
+    }
+    int keptPageCount = 0;
+    for (int page : Arrays.copyOf(pages, pageCount)) {
+      // A page from before the division into lanes has slots of other lanes too.
+      if (oldPages.get(page) && store.isPageEmpty(page)) {
+        store.freePage(page);
+      } else {
+        pages[keptPageCount++] = page;
+      }
+    }
+    pageCount = keptPageCount;
   }
 
   /** Inserts copies of {@code oldSlots}, whose keys must be absent. */
@@ -273,6 +332,7 @@ final class WindowTable {
       store.reserveSlot(slot);
     }
     index.addSlot(store, hash, slot);
+    store.flags.setFlags(slot, 0);
     if (store.snapshot != null) {
       store.snapshot.excludeSlot(slot);
     }

@@ -6,6 +6,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 
@@ -100,6 +101,16 @@ public abstract class ForwardingEngine implements StageEngine {
   @Override
   public List<String> getSpillFiles() {
     return engine.getSpillFiles();
+  }
+
+  @Override
+  public boolean maintainState() {
+    return engine.maintainState();
+  }
+
+  @Override
+  public Map<String, StateStatistics> getStateStatistics() {
+    return engine.getStateStatistics();
   }
 
   @Override

@@ -6,10 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,12 +21,8 @@ public final class MemoryBudget {
   /** Starts the names of the files in a spill directory that the engine deletes by itself. */
   public static final String SCRATCH_PREFIX = "scratch-";
 
-  private static final long MIN_SPILLED_WINDOW_BYTES = 1 << 10;
-
-  // The multiples of the limit that other resident windows and unspillable rows may take together,
-  // before a recent window spills at once, and before a small one does too.
-  private static final double PINNED_WINDOW_SPILL_USAGE = 2;
-  private static final double SMALL_WINDOW_SPILL_USAGE = 2.25;
+  /** The capacity of the state pool, as a multiple of the limit. */
+  private static final double STATE_POOL_FACTOR = 1.25;
 
   /** A buffer that can move rows to disk. */
   public interface Spillable {
@@ -89,15 +83,9 @@ public final class MemoryBudget {
   /** By spill directory, the disk space for which a window waits. */
   private final Map<Disk, Long> spillRequests = new HashMap<>();
 
-  /** The tables that are closing a spilled window in key ranges. */
-  private final Set<Object> closingTables = new HashSet<>();
-
   // The state of open windows, and the part of it that is on disk.
   private long windowStateBytes;
   private long spilledWindowBytes;
-
-  /** Whether the most recent windows have exceeded the heap since no window was on disk. */
-  private boolean hasPinnedSpills;
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, () -> Long.MAX_VALUE);
@@ -107,7 +95,7 @@ public final class MemoryBudget {
   public MemoryBudget(long limitBytes, LongSupplier spillSpaceBytes) {
     this.limitBytes = limitBytes;
     this.spillSpaceBytes = spillSpaceBytes;
-    statePool = new MemoryPool(limitBytes);
+    statePool = new MemoryPool((long) (STATE_POOL_FACTOR * (double) limitBytes));
   }
 
   /** Returns the pool of the state that engines cache, and of its filters and indexes. */
@@ -185,85 +173,6 @@ public final class MemoryBudget {
   /** Adds to the part of {@link #addWindowState} that is on disk. */
   public void addSpilledWindowState(long deltaBytes) {
     spilledWindowBytes += deltaBytes;
-    hasPinnedSpills &= spilledWindowBytes > 0;
-  }
-
-  /** Returns how much window state should move to disk now. Spills are large enough to be rare. */
-  public long getExcessWindowBytes() {
-    long excessBytes = windowStateBytes - spilledWindowBytes - limitBytes;
-    return excessBytes > limitBytes / 4 ? Math.min(MAX_SPILL_BYTES, excessBytes) : 0;
-  }
-
-  /** Returns the size of the parts in which a spilled window is read if it does not fit. */
-  public long getWindowPartBytes() {
-    return limitBytes / 4;
-  }
-
-  public void beginWindowClose(Object table) {
-    closingTables.add(table);
-  }
-
-  /** Has no effect if {@code table} has no close in progress. */
-  public void endWindowClose(Object table) {
-    closingTables.remove(table);
-  }
-
-  /** Returns the number of closes that share {@link #getWindowPartBytes}. */
-  public int getWindowCloseCount() {
-    return closingTables.size();
-  }
-
-  /** Returns how much spilled window state may move into memory at once. */
-  public long getLoadableWindowBytes() {
-    long freeBytes = limitBytes - (windowStateBytes - spilledWindowBytes);
-    // Each table may load the minimum, so it ends where the sum would fill the heap.
-    long minBytes = Math.min(getWindowPartBytes(), Math.min(0, freeBytes) + limitBytes);
-    return Math.max(Math.max(0, minBytes), freeBytes + limitBytes / 2);
-  }
-
-  /** Returns the size below which a window is not worth a spill. */
-  public long getMinSpilledWindowBytes() {
-    return Math.min(MIN_SPILLED_WINDOW_BYTES, limitBytes / 1024);
-  }
-
-  /**
-   * Returns whether a window that still gets rows should spill. A small table would slow down and
-   * free little.
-   *
-   * @param tableBytes the state that the window's table has in memory
-   */
-  public boolean allowsActiveWindowSpill(long tableBytes) {
-    return tableBytes > limitBytes / 64 || isWindowHeapFull();
-  }
-
-  /**
-   * Returns whether one of the most recent windows of a table should spill. It should if its rows
-   * already read the disk, or if a step, a cut or a restore has taken the state beyond {@link
-   * #isWindowHeapFull}, at which shards wait if they can. From then on, those of all tables should.
-   *
-   * @param windowBytes the state that the window has in memory
-   * @param wasHeapFull whether the heap was full before the latest rows
-   */
-  public boolean allowsPinnedWindowSpill(long windowBytes, boolean hasSpills, boolean wasHeapFull) {
-    long residentBytes = windowStateBytes - spilledWindowBytes;
-    // Many shards can each add rows before any of them has found the heap full twice.
-    double usage = (double) (residentBytes - windowBytes + unspillableBytes) / (double) limitBytes;
-    if (windowBytes <= limitBytes / 32) {
-      return usage > SMALL_WINDOW_SPILL_USAGE;
-    }
-    hasPinnedSpills |=
-        usage > PINNED_WINDOW_SPILL_USAGE
-            || (wasHeapFull && residentBytes / 2 - limitBytes > limitBytes / 16);
-    return hasSpills || hasPinnedSpills;
-  }
-
-  /**
-   * Returns whether the {@code windowBytes} that a spilled window has in memory should spill before
-   * its close in key ranges, during which they cannot.
-   */
-  public boolean allowsSpillBeforeClose(long windowBytes) {
-    return windowBytes > getWindowPartBytes() / (closingTables.size() + 1)
-        && hasSpillSpace(windowBytes);
   }
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
@@ -272,7 +181,7 @@ public final class MemoryBudget {
   }
 
   /**
-   * Returns whether the disk has space for a window. A refusal counts in {@link
+   * Returns whether the disk has space for evicted state. A refusal counts in {@link
    * #awaitsWindowSpill}.
    */
   public boolean requestSpillSpace(Disk spillDirectory, long byteCount) {
@@ -297,7 +206,9 @@ public final class MemoryBudget {
    * space.
    */
   public boolean awaitsWindowSpill(Disk spillDirectory) {
-    Long requestedBytes = isWindowHeapFull() ? spillRequests.get(spillDirectory) : null;
+    // Some overcommitment lets a shard reach the step that frees its windows.
+    boolean isPoolExhausted = statePool.getFreeBytes() < -statePool.getCapacityBytes() / 4;
+    Long requestedBytes = isPoolExhausted ? spillRequests.get(spillDirectory) : null;
     return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
   }
 

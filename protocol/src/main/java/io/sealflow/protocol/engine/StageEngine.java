@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 
@@ -122,6 +123,19 @@ public interface StageEngine extends AutoCloseable {
 
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();
+
+  /**
+   * Does a slice of eviction or compaction, which changes no output. Returns false if none is due.
+   * It may come between any two calls, except during a restore or a blocking snapshot.
+   */
+  default boolean maintainState() {
+    return false;
+  }
+
+  /** Returns the statistics of each component that has state. A shared table counts for one. */
+  default Map<String, StateStatistics> getStateStatistics() {
+    return Map.of();
+  }
 
   /** Returns the number of partitions for which the components keep state. */
   long getPartitionCount();

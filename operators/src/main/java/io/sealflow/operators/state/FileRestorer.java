@@ -1,0 +1,184 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.store.HashRange;
+import io.sealflow.store.RunDirectory;
+import io.sealflow.store.SortedStore;
+import io.sealflow.store.StoreCursor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores the {@link TableFiles} of a snapshot into one table. If the table has their format, it
+ * refers to the files. Otherwise their partitions are converted as the blocks of a snapshot are.
+ */
+public final class FileRestorer {
+  /** The relation of the snapshot to the engine. */
+  public enum Mode {
+    /** A replica of the same shard wrote it, and its files are in the engine's directory. */
+    OWN,
+    /** It belongs to an earlier pipeline version. */
+    INHERITED,
+    /** All state is decoded, to test its codecs. */
+    DECODED
+  }
+
+  private static final int COUNTED_KEYS_PER_SLICE = 1 << 15;
+
+  private final TableFiles files;
+  private final Disk directory;
+  private final BlockRestorer blocks;
+  private final PartitionTable table;
+  private final StoredPartitions target;
+
+  /**
+   * Creates a restorer for {@code files} in {@code directory}, and for the table of {@code blocks}.
+   */
+  public FileRestorer(TableFiles files, Disk directory, BlockRestorer blocks) {
+    this.files = files;
+    this.directory = directory;
+    this.blocks = blocks;
+    table = blocks.getCopiers().getFirst().getTable();
+    target = table.getStoredPartitions();
+  }
+
+  /** Returns the work that must precede the first block. */
+  public SlicedIo restoreFiles(Mode mode) {
+    // A new jar's codec need only read what the previous jar's codec writes.
+    boolean mustDecode =
+        mode == Mode.DECODED
+            || (mode == Mode.INHERITED
+                && target.sharers.stream().anyMatch(named -> named.layout().hasUserCodec()));
+    return (mustDecode || !hasTargetFormat() ? convertFiles() : adoptFiles(mode))
+        .andThen(() -> SlicedIo.of(blocks::enableOverwriting));
+  }
+
+  private boolean hasTargetFormat() {
+    List<FieldCopier> copiers = blocks.getCopiers();
+    List<NamedTable.Description> descriptions = NamedTable.describeSharers(target.sharers);
+    return files.windowFields().equals(target.getWindowFields())
+        && files.hashFields().equals(target.shardKey.fields())
+        && files.wordCount() == target.slotCodec.getWordCount()
+        && copiers.size() == descriptions.size()
+        && IntStream.range(0, copiers.size())
+            .allMatch(
+                index ->
+                    copiers
+                        .get(index)
+                        .isIdentity(target.sharers.get(index), descriptions.get(index)));
+  }
+
+  private SlicedIo adoptFiles(Mode mode) {
+    HashRange hashes = files.hashes().intersectRange(target.shardKey.hashes());
+    if (mode == Mode.OWN) {
+      target.entries.openFiles(files.manifest());
+    } else {
+      target.entries.inheritFiles(files.manifest(), directory, hashes);
+    }
+    target.partitionBytes = files.partitionBytes();
+    if (files.windows().isEmpty() || !hashes.equals(files.hashes())) {
+      return countPartitions(hashes);
+    }
+    files.windows().forEach(window -> addPartitions(window.prefix(), window.partitionCount()));
+    return SlicedIo.DONE;
+  }
+
+  /** Finds the windows and their sizes by a scan of the keys with {@code hashes}. */
+  private SlicedIo countPartitions(HashRange hashes) {
+    int hashOffset = target.keyCodec.getHashOffset();
+    SortedStore source = openSource(hashOffset);
+    StoreCursor cursor = source.scanPrefix(new byte[0]);
+    return () -> {
+      Map<byte[], Long> counts = new TreeMap<>(Arrays::compareUnsigned);
+      boolean hasNext = true;
+      for (int count = 0; hasNext && count < COUNTED_KEYS_PER_SLICE; count++) {
+        hasNext = cursor.moveNext();
+        if (hasNext && hashes.containsKey(cursor.getKey(), hashOffset)) {
+          counts.merge(Arrays.copyOf(cursor.getKey(), hashOffset), 1L, Long::sum);
+        }
+      }
+      counts.forEach(this::addPartitions);
+      if (!hasNext) {
+        target.cache.closeStore(source);
+      }
+      return !hasNext;
+    };
+  }
+
+  private void addPartitions(byte[] prefix, long partitionCount) {
+    WindowTable window = table.getWindow(target.keyCodec.decodeWindow(prefix), 0, true);
+    window.storedCount += partitionCount;
+    table.countUncached(window, partitionCount);
+  }
+
+  private SlicedIo convertFiles() {
+    List<String> keyFields = blocks.getCopiers().getFirst().getStoredKeyFields();
+    Map<String, FieldType> types =
+        table.getFields().stream().collect(Collectors.toMap(Field::name, Field::type));
+    KeyCodec codec =
+        new KeyCodec(
+            keyFields.stream().map(name -> Objects.requireNonNull(types.get(name))).toList(),
+            files.windowFields().stream().mapToInt(keyFields::indexOf).toArray());
+    SortedStore source = openSource(codec.getHashOffset());
+    StoreCursor cursor = source.scanPrefix(new byte[0]);
+    return () -> {
+      EntryChunk chunk = EntryChunk.readChunk(cursor, target.cache.getBatchBytes());
+      if (!chunk.keys().isEmpty()) {
+        restoreValues(codec.decodeKeys(chunk.keys()), chunk.values());
+      }
+      if (chunk.isLast()) {
+        target.cache.closeStore(source);
+      }
+      return chunk.isLast();
+    };
+  }
+
+  private void restoreValues(Batch keys, List<byte[]> values) throws IOException {
+    long[][] words = new long[files.wordCount()][values.size()];
+    List<@Nullable Object @Nullable []> objects = new ArrayList<>();
+    for (int row = 0; row < values.size(); row++) {
+      WireReader input = new WireReader(values.get(row));
+      for (long[] column : words) {
+        column[row] = input.readSigned();
+      }
+      for (int index = 0; input.hasRemaining(); index++) {
+        if (row == 0) {
+          objects.add(new Object[values.size()]);
+        }
+        InputStream bytes = SlotCodec.openObject(input, values.get(row));
+        if (bytes != null) {
+          Objects.requireNonNull(objects.get(index))[row] = blocks.decodeObject(bytes, index);
+        }
+      }
+    }
+    List<Column> columns =
+        Arrays.stream(words).map(column -> Column.of(FieldType.INT64, column)).toList();
+    blocks.restoreBlock(
+        new StateBlock(
+            keys.project(blocks.getCopiers().getFirst().getKeyColumns()),
+            new Batch(values.size(), columns),
+            objects));
+  }
+
+  private SortedStore openSource(int hashOffset) {
+    SortedStore source =
+        target.cache.openStore(new RunDirectory(directory, _ -> false), hashOffset);
+    source.openFiles(files.manifest());
+    return source;
+  }
+}

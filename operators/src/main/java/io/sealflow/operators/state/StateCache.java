@@ -1,0 +1,201 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
+import io.sealflow.store.RunDirectory;
+import io.sealflow.store.SortedStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Keeps the tables of one engine within their share of the state pool, by moving partitions to
+ * sorted runs on disk. A table loads a partition when it is next used, so that changes no result.
+ */
+public final class StateCache implements AutoCloseable {
+  /** An eviction frees this share of the cache beyond the excess, so that its runs are large. */
+  private static final int HEADROOM_DIVISOR = 8;
+
+  /** Bounds the duration of an eviction. */
+  private static final long MAX_HEADROOM_BYTES = 4 << 20;
+
+  private static final long MAX_EVICTED_BYTES = 32 << 20;
+
+  // Other engines evict only when they run. Once the pool is overcommitted by the first share of
+  // its
+  // capacity, the running engine evicts in their place, down to the second share.
+  private static final int OVERCOMMIT_DIVISOR = 4;
+  private static final int MIN_SHARE_DIVISOR = 128;
+
+  // The entries that are sorted or decoded together: a share of the pool, within these bounds.
+  private static final int BATCH_DIVISOR = 32;
+  private static final long MIN_BATCH_BYTES = 16 << 10;
+  private static final long MAX_BATCH_BYTES = 2 << 20;
+
+  /** A smaller table is cheaper to copy into each checkpoint than to track and to keep in runs. */
+  private static final long MIN_INCREMENTAL_TABLE_BYTES = 8 << 20;
+
+  private final Disk directory;
+  private final MemoryBudget budget;
+  private final MemoryReservation reservation;
+  private final RunDirectory files;
+  private final List<StoredPartitions> tables = new ArrayList<>();
+  private final List<SortedStore> stores = new ArrayList<>();
+
+  /** The owner of {@code directory} has the duties that {@link RunDirectory} describes. */
+  public StateCache(Disk directory, MemoryBudget budget) {
+    this.directory = directory;
+    this.budget = budget;
+    reservation = budget.getStatePool().openReservation();
+    files = new RunDirectory(directory, budget::hasSpillSpace);
+  }
+
+  /**
+   * Adds the empty table of {@code sharers}, which are in the order in which snapshots list them.
+   */
+  public void addTable(List<NamedTable> sharers, ShardKey shardKey) {
+    StoredPartitions stored = new StoredPartitions(sharers, shardKey, this);
+    stored.table.getStore().stored = stored;
+    tables.add(stored);
+  }
+
+  /** Returns an estimate of the heap of all tables. It may be called during a detached restore. */
+  public long estimateBytes() {
+    long byteCount = 0;
+    for (StoredPartitions stored : tables) {
+      byteCount += stored.table.estimateCacheBytes();
+    }
+    return byteCount;
+  }
+
+  /** Tells the pool the present size. */
+  public void updateReservation() {
+    reservation.setBytes(estimateBytes());
+  }
+
+  /** Calls {@link PartitionTable#splitOversizedRanges} for each table, with its precondition. */
+  public void splitOversizedRanges() {
+    tables.forEach(stored -> stored.table.splitOversizedRanges());
+  }
+
+  /**
+   * Evicts what the pool asks for, from the largest tables first. No {@link Slots} may be in use.
+   * Returns whether that has freed memory.
+   */
+  public boolean evictExcess() {
+    return evictExcess(tables);
+  }
+
+  /** Evicts only from {@code stored}, and only if that is not one of the smaller tables. */
+  void evictExcess(StoredPartitions stored) {
+    if (stored.table.estimateCacheBytes() >= estimateBytes() / (2L * tables.size())) {
+      evictExcess(List.of(stored));
+    }
+  }
+
+  private boolean evictExcess(List<StoredPartitions> candidates) {
+    updateReservation();
+    long startBytes = reservation.getBytes();
+    long evictedBytes = chooseEvictedBytes();
+    if (evictedBytes == 0) {
+      return false;
+    }
+    List<StoredPartitions> largestFirst = new ArrayList<>(candidates);
+    largestFirst.sort(Comparator.comparingLong(stored -> -stored.table.estimateCacheBytes()));
+    for (StoredPartitions stored : largestFirst) {
+      long remainingBytes = estimateBytes() - (startBytes - evictedBytes);
+      if (remainingBytes > 0) {
+        new TableEvictor(stored).evictBytes(remainingBytes);
+      }
+    }
+    updateReservation();
+    return reservation.getBytes() < startBytes;
+  }
+
+  /** Returns 0 if the disk has no space. Only an engine above its fair share waits for that. */
+  private long chooseEvictedBytes() {
+    MemoryPool pool = reservation.getPool();
+    long excessBytes = reservation.getExcessBytes();
+    long urgentBytes =
+        Math.min(
+            -pool.getFreeBytes() - pool.getCapacityBytes() / OVERCOMMIT_DIVISOR,
+            reservation.getBytes() - pool.getCapacityBytes() / MIN_SHARE_DIVISOR);
+    if (excessBytes == 0) {
+      budget.cancelSpillRequest(directory);
+      if (pool.getFreeBytes() >= 0 || urgentBytes <= 0) {
+        return 0;
+      }
+    }
+    long headroomBytes = Math.min(MAX_HEADROOM_BYTES, reservation.getBytes() / HEADROOM_DIVISOR);
+    long byteCount =
+        Math.min(MAX_EVICTED_BYTES, Math.max(excessBytes, urgentBytes) + headroomBytes);
+    boolean hasSpace =
+        excessBytes == 0
+            ? hasDiskSpace(byteCount)
+            : budget.requestSpillSpace(directory, byteCount + files.getCompactionReserveBytes());
+    return hasSpace ? byteCount : 0;
+  }
+
+  /**
+   * Does a slice of compaction in the store with the most runs that needs one. Returns whether any
+   * does.
+   */
+  public boolean compactSlice() {
+    return stores.stream()
+        .filter(store -> store.getRunCount() > 0)
+        .sorted(Comparator.comparingInt(store -> -store.getRunCount()))
+        .anyMatch(SortedStore::compactSlice);
+  }
+
+  /**
+   * Returns the work that follows a snapshot's blocks; see {@link
+   * TableEvictor#writeColdPartitions}.
+   */
+  public SlicedIo writeColdPartitions() {
+    long minBytes =
+        Math.min(
+            MIN_INCREMENTAL_TABLE_BYTES, reservation.getPool().getCapacityBytes() / BATCH_DIVISOR);
+    return SlicedIo.forEach(
+        tables.stream().filter(stored -> stored.table.estimateCacheBytes() > minBytes).toList(),
+        stored -> new TableEvictor(stored).writeColdPartitions());
+  }
+
+  /** Returns the names of the files that the tables refer to. */
+  public List<String> getFileNames() {
+    return files.getFileNames();
+  }
+
+  long getBatchBytes() {
+    return Math.clamp(
+        reservation.getPool().getCapacityBytes() / BATCH_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+  }
+
+  boolean hasDiskSpace(long byteCount) {
+    return budget.hasSpillSpace(byteCount + files.getCompactionReserveBytes());
+  }
+
+  /** Returns an empty store, which ends with {@link #closeStore} or with this cache. */
+  SortedStore openStore(int hashOffset) {
+    return openStore(files, hashOffset);
+  }
+
+  SortedStore openStore(RunDirectory storeDirectory, int hashOffset) {
+    stores.add(new SortedStore(storeDirectory, hashOffset, getBatchBytes()));
+    return stores.getLast();
+  }
+
+  void closeStore(SortedStore store) {
+    stores.remove(store);
+    store.close();
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(stores).forEach(this::closeStore);
+    budget.cancelSpillRequest(directory);
+    reservation.close();
+  }
+}

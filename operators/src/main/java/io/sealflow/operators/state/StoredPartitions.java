@@ -1,0 +1,176 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Field;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.store.Keys;
+import io.sealflow.store.SortedStore;
+import io.sealflow.store.StoreCursor;
+import io.sealflow.store.StoreManifest;
+import io.sealflow.store.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a table that is on disk, for which its slots are a write-back cache. A partition in a
+ * slot overrides its stored version (journal/state-store.md).
+ */
+final class StoredPartitions {
+  final PartitionTable table;
+  final List<NamedTable> sharers;
+  final StateCache cache;
+  final ShardKey shardKey;
+  final KeyCodec keyCodec;
+  final SlotCodec slotCodec;
+  final SortedStore entries;
+
+  /** The mean heap of the recently evicted partitions. */
+  long partitionBytes;
+
+  /** The rows whose key had to be searched on disk. */
+  long missCount;
+
+  private final CacheFlags flags;
+  private final int[] hashColumns;
+  private final WireWriter key = new WireWriter();
+
+  /** Is empty between the calls to {@link StateCache}. */
+  private WriteBatch pendingWrites = new WriteBatch();
+
+  StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
+    this.sharers = sharers;
+    this.shardKey = shardKey;
+    this.cache = cache;
+    table = sharers.getFirst().table();
+    flags = table.getStore().flags;
+    List<String> fieldNames = table.getFields().stream().map(Field::name).toList();
+    hashColumns = shardKey.fields().stream().mapToInt(fieldNames::indexOf).toArray();
+    keyCodec =
+        new KeyCodec(
+            table.getFields().stream().map(Field::type).toList(), table.getWindowColumns());
+    slotCodec = new SlotCodec(sharers);
+    entries = cache.openStore(keyCodec.getHashOffset());
+  }
+
+  /**
+   * Reads the stored versions of {@code keys} together.
+   *
+   * @param insertRow returns the slot for a row of {@code keys}, which it creates if necessary
+   */
+  void loadPartitions(Batch keys, IntUnaryOperator insertRow) {
+    missCount += keys.rowCount();
+    Map<String, String> sharedStrings = new HashMap<>();
+    entries.readValues(
+        encodeKeys(keys),
+        (value, row) -> {
+          int slot = insertRow.applyAsInt(row);
+          if (!flags.hasFlag(slot, CacheFlags.STORED)) {
+            slotCodec.decodeSlot(value, slot, sharedStrings);
+            flags.setFlags(slot, CacheFlags.STORED | CacheFlags.CLEAN);
+            table.countUncached(table.getStore().getOwner(slot), -1);
+          }
+        });
+  }
+
+  /** Deletes the stored version of {@code slot}, which must still have its key. */
+  void deletePartition(WindowTable window, int slot) {
+    entries.deleteKey(encodeKeys(table.readKeys(window, new int[] {slot})).getFirst());
+    window.storedCount--;
+  }
+
+  /** Deletes all entries between two windows, of which null stands for an end of the table. */
+  void deleteBetween(@Nullable WindowTable previous, @Nullable WindowTable next) {
+    entries.deleteRange(
+        previous == null ? new byte[0] : Objects.requireNonNull(getEndKey(previous)),
+        next == null ? null : getFirstKey(next));
+  }
+
+  byte[] getFirstKey(WindowTable window) {
+    return keyCodec.encodeWindow(window.getRange().first());
+  }
+
+  byte @Nullable [] getEndKey(WindowTable window) {
+    return Keys.getPrefixEnd(keyCodec.encodeWindow(window.getRange().last()));
+  }
+
+  StoreCursor scanWindow(WindowTable window) {
+    return entries.scanRange(getFirstKey(window), getEndKey(window));
+  }
+
+  /**
+   * Makes {@code slots} clean. {@link #flushWrites} must follow before any other use of the table.
+   */
+  void writeSlots(WindowTable window, int[] slots) {
+    int[] dirtySlots =
+        Arrays.stream(slots).filter(slot -> !flags.hasFlag(slot, CacheFlags.CLEAN)).toArray();
+    table.getStore().copyToSnapshot(dirtySlots, dirtySlots.length);
+    WireWriter value = new WireWriter();
+    for (int from = 0; from < dirtySlots.length; from += Slots.CHUNK_ROW_COUNT) {
+      int[] chunk =
+          Arrays.copyOfRange(
+              dirtySlots, from, Math.min(dirtySlots.length, from + Slots.CHUNK_ROW_COUNT));
+      Batch keys = table.readKeys(window, chunk);
+      long[] hashes = shardKey.hasher().apply(keys.project(hashColumns));
+      for (int row = 0; row < chunk.length; row++) {
+        keyCodec.encodeKey(keys, row, hashes[row], key);
+        slotCodec.encodeSlot(chunk[row], value);
+        pendingWrites.putValue(key, value);
+        window.storedCount += flags.hasFlag(chunk[row], CacheFlags.STORED) ? 0 : 1;
+        flags.addFlags(chunk[row], CacheFlags.STORED | CacheFlags.CLEAN);
+        if (pendingWrites.getByteCount() > cache.getBatchBytes()) {
+          flushWrites();
+        }
+      }
+    }
+  }
+
+  void flushWrites() {
+    if (pendingWrites.getEntryCount() > 0) {
+      entries.writeBatch(pendingWrites);
+      pendingWrites = new WriteBatch();
+    }
+  }
+
+  List<String> getWindowFields() {
+    return Arrays.stream(table.getWindowColumns())
+        .mapToObj(column -> table.getFields().get(column).name())
+        .toList();
+  }
+
+  /** Returns null if no partition is on disk. */
+  @Nullable TableFiles describeFiles() {
+    List<TableFiles.WindowSize> windows =
+        table.getWindows().stream()
+            .filter(window -> window.storedCount > 0)
+            .map(window -> new TableFiles.WindowSize(getFirstKey(window), window.storedCount))
+            .toList();
+    // The checkpoint lists all files, also those that have only tombstones.
+    StoreManifest manifest = entries.createManifest();
+    return windows.isEmpty()
+        ? null
+        : new TableFiles(
+            manifest,
+            getWindowFields(),
+            shardKey.fields(),
+            shardKey.hashes(),
+            slotCodec.getWordCount(),
+            table.isCoalescing() ? List.of() : windows,
+            partitionBytes);
+  }
+
+  private List<byte[]> encodeKeys(Batch keys) {
+    long[] hashes = shardKey.hasher().apply(keys.project(hashColumns));
+    List<byte[]> encoded = new ArrayList<>(keys.rowCount());
+    for (int row = 0; row < keys.rowCount(); row++) {
+      keyCodec.encodeKey(keys, row, hashes[row], key);
+      encoded.add(key.toByteArray());
+    }
+    return encoded;
+  }
+}

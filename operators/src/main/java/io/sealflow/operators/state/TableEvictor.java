@@ -1,0 +1,118 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.protocol.engine.SlicedIo;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+
+/** Chooses the partitions of one table that move to disk. */
+final class TableEvictor {
+  /** An eviction copies the partitions that stay in its lane, so it takes at least this share. */
+  private static final int MIN_EVICTED_SHARE_DIVISOR = 3;
+
+  /**
+   * A dirty partition moves to a run after this many checkpoints without an access. That costs
+   * several times as much as one more copy in a checkpoint.
+   */
+  private static final int COLD_CHECKPOINT_COUNT = 4;
+
+  /** The slots that one slice searches for cold partitions. */
+  private static final int AGED_SLOTS_PER_SLICE = 1 << 15;
+
+  private final StoredPartitions stored;
+  private final PartitionTable table;
+  private final CacheFlags flags;
+
+  TableEvictor(StoredPartitions stored) {
+    this.stored = stored;
+    table = stored.table;
+    flags = table.getStore().flags;
+  }
+
+  /** Frees {@code byteCount} bytes if it can, from the least recently used windows first. */
+  void evictBytes(long byteCount) {
+    SlotStore store = table.getStore();
+    long targetBytes = store.estimateBytes() - byteCount;
+    for (WindowTable window : table.findEvictableWindows()) {
+      if (store.estimateBytes() <= targetBytes) {
+        break;
+      }
+      long windowBytes = window.estimateBytes();
+      stored.partitionBytes = Math.max(1, windowBytes / window.getLiveCount());
+      boolean isIdle = table.isIdle(window);
+      store.sharesArrays = false;
+      while (window.getLiveCount() > 0 && store.estimateBytes() > targetBytes) {
+        window.evictFromNextLane(slots -> evictSlots(window, slots, isIdle));
+      }
+      table.addRetainedBytes(window, window.estimateBytes() - windowBytes);
+    }
+    stored.flushWrites();
+    store.releaseSparePages();
+  }
+
+  /** The clock algorithm: a partition stays for one more round if it was used. Returns those. */
+  private int[] evictSlots(WindowTable window, int[] slots, boolean evictsAll) {
+    int forcedCount =
+        evictsAll ? slots.length : Math.ceilDiv(slots.length, MIN_EVICTED_SHARE_DIVISOR);
+    for (int slot : slots) {
+      forcedCount -= flags.hasFlag(slot, CacheFlags.UNREFERENCED) ? 1 : 0;
+    }
+    int[] evicted = new int[slots.length];
+    int[] kept = new int[slots.length];
+    int evictedCount = 0;
+    int keptCount = 0;
+    for (int slot : slots) {
+      if (flags.hasFlag(slot, CacheFlags.UNREFERENCED) || forcedCount-- > 0) {
+        evicted[evictedCount++] = slot;
+      } else {
+        flags.addFlags(slot, CacheFlags.UNREFERENCED);
+        kept[keptCount++] = slot;
+      }
+    }
+    stored.writeSlots(window, Arrays.copyOf(evicted, evictedCount));
+    return Arrays.copyOf(kept, keptCount);
+  }
+
+  /**
+   * Counts a checkpoint, and makes the cold partitions clean, so that later checkpoints omit them.
+   * The table may change between the slices; a slot that they miss stays dirty.
+   */
+  SlicedIo writeColdPartitions() {
+    Queue<WindowTable> windows = new ArrayDeque<>(table.getWindows());
+    return new SlicedIo() {
+      private int position;
+
+      @Override
+      public boolean proceed() {
+        for (int count = 0; count < AGED_SLOTS_PER_SLICE && !windows.isEmpty(); ) {
+          WindowTable window = windows.element();
+          int end = Math.min(window.getCapacity(), position + AGED_SLOTS_PER_SLICE);
+          if (position < end) {
+            writeColdSlots(window, window.getLiveSlots(position, end, 0));
+            count += end - position;
+            position = end;
+          } else {
+            windows.remove();
+            position = 0;
+          }
+        }
+        stored.flushWrites();
+        return windows.isEmpty();
+      }
+    };
+  }
+
+  private void writeColdSlots(WindowTable window, int[] slots) {
+    int coldCount = 0;
+    for (int slot : slots) {
+      if (!flags.hasFlag(slot, CacheFlags.CLEAN)
+          && flags.incrementAge(slot) >= COLD_CHECKPOINT_COUNT) {
+        slots[coldCount++] = slot;
+      }
+    }
+    if (coldCount > 0
+        && stored.cache.hasDiskSpace(window.estimateBytes() / window.getLiveCount() * coldCount)) {
+      stored.writeSlots(window, Arrays.copyOf(slots, coldCount));
+    }
+  }
+}
