@@ -95,6 +95,7 @@ class CoalescedWindowsTest {
     }
 
     void measureBytes() {
+      cache.updateReservation();
       reportedBytes = table.estimateBytes();
     }
 
@@ -375,7 +376,7 @@ class CoalescedWindowsTest {
         .isEqualTo(restored.getFirst().closePartitions(PartitionSelector.ALL, false));
     assertThat(coalesced.closePartitions(PartitionSelector.ALL, false))
         .isEqualTo(separate.closePartitions(PartitionSelector.ALL, false));
-    assertThat(coalesced.disk.listNames()).isEmpty();
+    assertThat(coalesced.cache.getFileNames()).isEmpty();
   }
 
   /** A scan of spilled state takes one slice for about 1,000 partitions. */

@@ -85,6 +85,7 @@ class OversizedWindowTest {
     }
 
     void measureBytes() {
+      cache.updateReservation();
       reportedBytes = table.estimateBytes();
       maxBytes = Math.max(maxBytes, reportedBytes);
     }

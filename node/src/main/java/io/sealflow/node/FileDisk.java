@@ -168,7 +168,7 @@ final class FileDisk implements Disk {
   @Override
   public FileMapping mapFile(String name) {
     try (FileChannel channel = openChannel(name)) {
-      return new MappedFile(channel);
+      return new MappedFile(directory.resolve(name), channel);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -213,7 +213,9 @@ final class FileDisk implements Disk {
   @Override
   public void delete(String name) {
     Path path = directory.resolve(name);
-    if (path.toFile().length() <= RELEASE_STEP_BYTES || hasOtherLinks(path)) {
+    if (path.toFile().length() <= RELEASE_STEP_BYTES
+        || hasOtherLinks(path)
+        || MappedFile.isMapped(path)) {
       DirectoryTrees.delete(path);
       return;
     }

@@ -10,6 +10,9 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A file in the address space of the process. */
 final class MappedFile implements FileMapping {
@@ -18,11 +21,23 @@ final class MappedFile implements FileMapping {
       findFunction("madvise", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT);
   private static final int PAGE_BYTES = getPageBytes();
 
+  private static final Map<Path, Integer> MAPPING_COUNTS = new ConcurrentHashMap<>();
+
+  private final Path path;
   private final Arena arena = Arena.ofShared();
   private final MemorySegment segment;
 
-  MappedFile(FileChannel channel) throws IOException {
+  MappedFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
     segment = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    MAPPING_COUNTS.merge(path, 1, Integer::sum);
+  }
+
+  /**
+   * Returns whether a mapping of {@code file} is open, whose reads would fail after a truncation.
+   */
+  static boolean isMapped(Path file) {
+    return MAPPING_COUNTS.containsKey(file);
   }
 
   @SuppressWarnings("restricted")
@@ -67,5 +82,6 @@ final class MappedFile implements FileMapping {
   @Override
   public void close() {
     arena.close();
+    MAPPING_COUNTS.computeIfPresent(path, (_, count) -> count == 1 ? null : count - 1);
   }
 }

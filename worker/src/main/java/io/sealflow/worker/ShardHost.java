@@ -57,6 +57,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final Function<ShardId, FinalCheckpoint> finalCheckpoints;
   private final ShardScheduler.Task task;
   private final ShardScheduler.Task checkpointTask;
+  private final ShardScheduler.Task maintenanceTask;
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
@@ -89,6 +90,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
     checkpointTask.setBackground(true);
+    maintenanceTask = resources.scheduler().createTask(() -> callGuarded(this::maintainState));
+    maintenanceTask.setBackground(true);
     this.origin = origin;
     poisonRecords =
         new PoisonRecords(
@@ -187,6 +190,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return;
     }
     replica.onTick();
+    maintenanceTask.schedule();
     running
         .checkpointer()
         // A further jar needs a checkpoint before any output that this one fails to reproduce.
@@ -326,6 +330,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       storedCutOffset = cuts.endOffset();
       store.writeAppliedCuts(cuts);
     }
+  }
+
+  private boolean maintainState() {
+    return state instanceof Running running && running.checkpointer().maintainState();
   }
 
   private boolean continueCheckpoint() {

@@ -113,7 +113,7 @@ final class ShardReplica
     holdsOutput =
         context.getStage().mode().hasWrittenOutputs()
             && !ShardProgram.findCustomComponents(context, pipeline).isEmpty();
-    deleteScratchFiles(directory);
+
     arrivalLogs = resources.arrivalLogs();
     engine =
         pipeline.createEngine(
@@ -204,13 +204,6 @@ final class ShardReplica
             .filter(stage -> stage.mode().hasWrittenOutputs())
             .mapToInt(stage -> stage.shardCount() * stage.outputs().size())
             .sum());
-  }
-
-  /** Deletes the windows and entries that an earlier run has spilled. */
-  private static void deleteScratchFiles(Disk directory) {
-    directory.listNames().stream()
-        .filter(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX))
-        .forEach(directory::delete);
   }
 
   @Override
@@ -455,10 +448,6 @@ final class ShardReplica
     return outputs.stream().mapToLong(OutputLog::getCommittedOffset).toArray();
   }
 
-  long getPartitionCount() {
-    return isStopped ? 0 : engine.getPartitionCount();
-  }
-
   long getEmittedRowCount() {
     return emittedRowCount;
   }
@@ -471,6 +460,11 @@ final class ShardReplica
   @Override
   public List<OutputPosition> getOutputPositions() {
     return outputs.stream().map(OutputLog::getPosition).toList();
+  }
+
+  @Override
+  public StageEngine getEngine() {
+    return engine;
   }
 
   @Override

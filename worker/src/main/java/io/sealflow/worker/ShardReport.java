@@ -1,6 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
@@ -187,13 +188,36 @@ final class ShardReport {
             : 0);
     values.put("checkpoint_state_bytes", getStateBytes());
     values.put(
-        "partitions", state instanceof Running running ? running.replica().getPartitionCount() : 0);
+        "partitions",
+        state instanceof Running running ? running.replica().getEngine().getPartitionCount() : 0);
     values.put("input_bytes_total", replica == null ? 0 : replica.getReceivedBytes());
     values.put("output_rows_total", replica == null ? 0 : replica.getEmittedRowCount());
     Map<String, String> labels =
         Map.of("stage", context.getStage().name(), "shard", String.valueOf(context.id().shard()));
     values.forEach(
         (name, value) -> samples.add("sealflow_shard_" + name, labels, value.doubleValue()));
+    if (state instanceof Running running) {
+      running
+          .replica()
+          .getEngine()
+          .getStateStatistics()
+          .forEach(
+              (component, statistics) ->
+                  collectStateMetrics(samples, labels, component, statistics));
+    }
+  }
+
+  private static void collectStateMetrics(
+      Metrics.Samples samples,
+      Map<String, String> shardLabels,
+      String component,
+      StateStatistics statistics) {
+    Map<String, String> labels = new TreeMap<>(shardLabels);
+    labels.put("component", component);
+    samples.add("sealflow_state_memory_bytes", labels, (double) statistics.memoryBytes());
+    samples.add("sealflow_state_disk_bytes", labels, (double) statistics.diskBytes());
+    samples.add("sealflow_state_lookups_total", labels, (double) statistics.lookupCount());
+    samples.add("sealflow_state_cache_misses_total", labels, (double) statistics.missCount());
   }
 
   private long getRebuildProgress(@Nullable ShardReplica replica) {

@@ -1,10 +1,8 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StateStatistics;
 import java.util.Arrays;
@@ -47,10 +45,9 @@ public final class PartitionTable {
   private final int[] keyColumns;
   private final List<Field> windowFields;
   private SlotStore store;
-  private ChunkProber prober;
+  private SlotFinder finder;
   private WindowTable absentWindow;
-  private int[] slots = {};
-  private int[] offsets = {};
+
   private long[] hashes = {};
 
   /** The rows that have been probed or closed; the clock by which windows become idle. */
@@ -102,7 +99,7 @@ public final class PartitionTable {
         new SlotStore(
             SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout),
             new ObjectSizes(layout.getCodecs()));
-    prober = new ChunkProber(store);
+    finder = new SlotFinder(this, store);
     absentWindow = new WindowTable(Batch.of(1), store);
   }
 
@@ -219,10 +216,11 @@ public final class PartitionTable {
       Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
       reserveRows(chunk.rowCount());
 
-      probeRows(new WindowTable[] {window}, chunk, false);
+      finder.findSlots(new WindowTable[] {window}, chunk, false);
+      int[] slots = finder.slots;
       for (int row = 0; row < chunk.rowCount(); row++) {
         if (slots[row] != SlotStore.NO_SLOT
-            && (store.getPage(slots[row])[offsets[row]] & excludedFlags) == 0) {
+            && (store.getPage(slots[row])[finder.offsets[row]] & excludedFlags) == 0) {
           found.add(slots[row]);
         }
       }
@@ -411,6 +409,7 @@ public final class PartitionTable {
     EncodedKeys encoded = encodeKeys(keys);
     encoded.computeHashes(rowCount);
     window.prefetchBuckets(hashes, rowCount);
+    int[] slots = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
       if (windows.isCoalescing() && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
         window = getWindow(windowValues, row, true);
@@ -418,7 +417,7 @@ public final class PartitionTable {
       window.lastAccessCount = accessCount;
       slots[row] = window.findSlot(encoded, row, hashes[row], true);
     }
-    return new Slots(store, Arrays.copyOf(slots, rowCount));
+    return new Slots(store, slots);
   }
 
   /** Replaces windows and renumbers slots: no close, visit or {@link Slots} may be in use. */
@@ -460,7 +459,8 @@ public final class PartitionTable {
         store.readKeys(windowSlots));
   }
 
-  private Batch joinKeys(Batch windowValues, Batch keyValues) {
+  /** Returns all key columns, from those of the window and those that a slot has. */
+  Batch joinKeys(Batch windowValues, Batch keyValues) {
     Column[] columns = new Column[fields.size()];
     for (int index = 0; index < windowColumns.length; index++) {
       columns[windowColumns[index]] = windowValues.getColumn(index);
@@ -473,8 +473,7 @@ public final class PartitionTable {
 
   private void reserveRows(int rowCount) {
     if (hashes.length < rowCount) {
-      slots = new int[rowCount];
-      offsets = new int[rowCount];
+
       hashes = new long[rowCount];
     }
   }
@@ -484,90 +483,13 @@ public final class PartitionTable {
     reserveRows(rowCount);
     accessCount += rowCount;
     probeCount += rowCount;
-    if (store.stored != null) {
+    if (windowColumns.length > 0 || store.stored != null) {
       store.sampleObjects(rowCount);
     }
     WindowTable[] rowWindows = resolveWindows(keys.project(windowColumns), isInserting);
-    Batch keyValues = keys.project(keyColumns);
-
-    if (rowWindows.length == 1 && hasSmallDictionary(keyValues)) {
-      probeDictionary(rowWindows, keyValues, isInserting);
-    } else {
-      probeRows(rowWindows, keyValues, isInserting);
-    }
-    store.preserveSlots(slots, rowCount);
-    return new Slots(store, slots, offsets, rowCount);
-  }
-
-  private static boolean hasSmallDictionary(Batch keys) {
-    if (keys.columns().size() != 1) {
-      return false;
-    }
-    Column key = keys.getColumn(0);
-    return key.type() == FieldType.STRING
-        && key.nulls() == null
-        && key.dictionary().length < keys.rowCount() / 2;
-  }
-
-  /** Probes one row for each dictionary entry that is in use. */
-  private void probeDictionary(WindowTable[] window, Batch keys, boolean isInserting) {
-    long[] entries = keys.getColumn(0).values();
-    int[] entryRows = new int[keys.getColumn(0).dictionary().length];
-    Arrays.fill(entryRows, -1);
-    for (int row = 0; row < keys.rowCount(); row++) {
-      entryRows[(int) entries[row]] = row;
-    }
-    int[] probedRows = Arrays.stream(entryRows).filter(row -> row >= 0).toArray();
-    probeRows(window, keys.gather(probedRows, 0, probedRows.length), isInserting);
-    int[] entrySlots = new int[entryRows.length];
-    for (int index = 0; index < probedRows.length; index++) {
-      entrySlots[(int) entries[probedRows[index]]] = slots[index];
-    }
-    for (int row = 0; row < keys.rowCount(); row++) {
-      slots[row] = entrySlots[(int) entries[row]];
-      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
-    }
-  }
-
-  private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
-    EncodedKeys encoded = encodeKeyValues(keys);
-    boolean isCached = true;
-    for (WindowTable window : rowWindows) {
-      isCached &= window.uncachedCount == 0;
-    }
-    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting && isCached, slots, offsets);
-    if (!isCached) {
-      resolveMisses(rowWindows, keys, encoded, isInserting);
-    }
-  }
-
-  /** Reads the rows that have no slot from disk, all together, and perhaps inserts the others. */
-  private void resolveMisses(
-      WindowTable[] rowWindows, Batch keys, EncodedKeys encoded, boolean isInserting) {
-    int windowMask = rowWindows.length > 1 ? -1 : 0;
-    int[] absentRows =
-        IntStream.range(0, keys.rowCount())
-            .filter(row -> slots[row] == SlotStore.NO_SLOT)
-            .toArray();
-    int[] rows =
-        windowMask == 0
-            ? absentRows
-            : Arrays.stream(absentRows).filter(row -> rowWindows[row].uncachedCount > 0).toArray();
-    if (rows.length > 0) {
-      Batch windowValues =
-          windowMask == 0
-              ? rowWindows[0].windowValues.gather(new int[rows.length], 0, rows.length)
-              : BatchBuilder.concatenate(
-                  Arrays.stream(rows).mapToObj(row -> rowWindows[row].windowValues).toList());
-      getStoredPartitions()
-          .loadPartitions(
-              joinKeys(windowValues, keys.gather(rows, 0, rows.length)),
-              index -> rowWindows[rows[index] & windowMask].insertStoredKey(encoded, rows[index]));
-    }
-    for (int row : absentRows) {
-      slots[row] = rowWindows[row & windowMask].findSlot(encoded, row, isInserting);
-      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
-    }
+    finder.findSlots(rowWindows, keys.project(keyColumns), isInserting);
+    store.preserveSlots(finder.slots, rowCount);
+    return new Slots(store, finder.slots, finder.offsets, rowCount);
   }
 
   /** Returns the window of each row, or only one if all rows are in it. */

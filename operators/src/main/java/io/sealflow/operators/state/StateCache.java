@@ -194,6 +194,7 @@ public final class StateCache implements AutoCloseable {
 
   @Override
   public void close() {
+    tables.clear();
     List.copyOf(stores).forEach(this::closeStore);
     budget.cancelSpillRequest(directory);
     reservation.close();

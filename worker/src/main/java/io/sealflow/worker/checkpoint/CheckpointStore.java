@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.store.RunFileName;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.io.DataInputStream;
 import java.nio.ByteBuffer;
@@ -15,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -60,6 +63,10 @@ public final class CheckpointStore {
   private final long reserveBytes;
   private @Nullable Manifest manifest;
   private List<StoredFile> stagedFiles = List.of();
+
+  /** Whether a staged file was corrupt. It may have been a link to an own file. */
+  private boolean hasCorruptDownload;
+
   private long generation;
 
   /**
@@ -165,8 +172,11 @@ public final class CheckpointStore {
         .forEach(directory::delete);
   }
 
-  /** Returns the directory for the spill files of a new run of the replica. */
+  /** Deletes an earlier run's scratch files, and returns the spill directory of a new run. */
   public Disk openSpillDirectory() {
+    directory.listNames().stream()
+        .filter(name -> name.startsWith(MemoryBudget.SCRATCH_PREFIX))
+        .forEach(directory::delete);
     spillDirectory = new SpillDirectory(directory);
     return spillDirectory;
   }
@@ -263,13 +273,13 @@ public final class CheckpointStore {
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */
   void describeFiles(List<String> names, Consumer<List<StoredFile>> onDescribed) {
-    scanFiles(
-        names,
+    continueScan(
+        new FileScan(directory, names, false),
         files -> onDescribed.accept(files.stream().map(spillDirectory::describeFile).toList()));
   }
 
   private void scanFiles(List<String> names, Consumer<List<StoredFile>> onDescribed) {
-    continueScan(new FileScan(directory, names), onDescribed);
+    continueScan(new FileScan(directory, names, true), onDescribed);
   }
 
   /** Makes the contents and the names of files durable. */
@@ -297,6 +307,7 @@ public final class CheckpointStore {
   /** Deletes the staged files that are not among {@code files}; returns the bytes still missing. */
   long stageFiles(List<StoredFile> files) {
     stagedFiles = files;
+    linkOwnRuns();
     Set<String> names = Set.copyOf(getStagedNames());
     long missingBytes = files.stream().mapToLong(StoredFile::sizeBytes).sum();
     for (String name : directory.listNames()) {
@@ -309,6 +320,25 @@ public final class CheckpointStore {
       }
     }
     return missingBytes;
+  }
+
+  /** Stages the runs whose contents the own checkpoint has, so that they are not downloaded. */
+  private void linkOwnRuns() {
+    Map<String, String> namesByHash = new HashMap<>();
+    for (String name : manifest == null ? List.<String>of() : manifest.getFileNames()) {
+      RunFileName runName = RunFileName.parseName(name);
+      if (runName != null) {
+        namesByHash.put(runName.contentHash(), name);
+      }
+    }
+    Set<String> names = Set.copyOf(directory.listNames());
+    for (StoredFile file : stagedFiles) {
+      RunFileName runName = RunFileName.parseName(file.name());
+      String ownName = runName == null ? null : namesByHash.get(runName.contentHash());
+      if (ownName != null && !hasCorruptDownload && !names.contains(getStagedName(file))) {
+        directory.linkFile(directory, ownName, getStagedName(file));
+      }
+    }
   }
 
   DiskFile openStagedFile(StoredFile file) {
@@ -329,6 +359,7 @@ public final class CheckpointStore {
               isIntact = false;
             }
           }
+          hasCorruptDownload = !isIntact;
           if (isIntact) {
             syncFiles(names, () -> onVerified.accept(true));
           } else {
@@ -359,8 +390,8 @@ public final class CheckpointStore {
   }
 
   private void verifyManifest(Manifest stored, Runnable onVerified) {
-    scanFiles(
-        stored.getFileNames(),
+    continueScan(
+        new FileScan(directory, stored.getFileNames(), false),
         files -> {
           if (files.equals(stored.files())) {
             manifest = stored;

@@ -2,6 +2,7 @@ package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -43,6 +44,8 @@ public final class Checkpointer {
     List<OutputPosition> getOutputPositions();
 
     List<String> getSpillFiles();
+
+    StageEngine getEngine();
 
     /** Returns a test of whether all output up to now is committed. */
     BooleanSupplier createCommitBarrier();
@@ -238,6 +241,14 @@ public final class Checkpointer {
       writeSlice(snapshot);
     }
     return isWritingConcurrently();
+  }
+
+  /**
+   * Does a slice of eviction or compaction, unless the replica pauses. Returns whether more remain.
+   */
+  public boolean maintainState() {
+    boolean isPausing = settlement != null || (snapshot != null && snapshotSpillNames == null);
+    return !isPausing && target.getEngine().maintainState();
   }
 
   /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */

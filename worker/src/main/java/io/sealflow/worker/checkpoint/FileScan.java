@@ -2,6 +2,7 @@ package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.store.RunFileName;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,12 +16,18 @@ final class FileScan {
 
   private final Disk directory;
   private final List<String> names;
+  private final boolean readsRuns;
   private final List<StoredFile> files = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private ByteBuffer block = ByteBuffer.allocate(0);
   private long position;
 
-  FileScan(Disk directory, List<String> names) {
+  /**
+   * Unless {@code readsRuns}, the checksum of a file of a sorted store comes from its name. Such
+   * files can be much larger than the heap, and their reader verifies each block.
+   */
+  FileScan(Disk directory, List<String> names, boolean readsRuns) {
+    this.readsRuns = readsRuns;
     this.directory = directory;
     this.names = names;
   }
@@ -39,6 +46,11 @@ final class FileScan {
 
   private void scanBlock(String name) {
     try (DiskFile file = directory.openFile(name)) {
+      RunFileName runName = readsRuns ? null : RunFileName.parseName(name);
+      if (runName != null) {
+        files.add(new StoredFile(name, file.getSize(), runName.checksum()));
+        return;
+      }
       int blockBytes = (int) Math.min(BLOCK_BYTES, file.getSize());
       block = block.capacity() < blockBytes ? ByteBuffer.allocate(blockBytes) : block.clear();
       file.read(position, block);

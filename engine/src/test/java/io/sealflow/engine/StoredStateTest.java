@@ -1,0 +1,136 @@
+package io.sealflow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.operators.state.NamedTable;
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.StateCache;
+import io.sealflow.operators.state.StateLayout;
+import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.seal.SealMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** State of many times the memory limit gives the output that it gives in memory. */
+class StoredStateTest {
+  private static final long LIMIT_BYTES = 16 << 10;
+  private static final String NAMED_EVENTS =
+      """
+      components:
+        named: {type: map, input: events, add: {name: "concat('card-é-', key)", level: "(key - 700) / 3.0", rest: "nullif(key % 3, 0)"}}
+      """;
+
+  private static PipelineFixture runPipeline(String definition, long limitBytes)
+      throws IOException {
+    String sink = definition.startsWith("custom") ? "results.counts" : "results";
+    String text = NAMED_EVENTS + "  results: {type: %s}\nsinks: [%s]".formatted(definition, sink);
+    PipelineFixture fixture = new PipelineFixture(text, Map.of("shards", "2"), limitBytes);
+    Random random = new Random(1);
+    int maxFileCount = 0;
+    for (long second = 0; second < 12; second++) {
+      for (int batch = 0; batch < 8; batch++) {
+        long startMillis = 1000 * second;
+        fixture.append(
+            "events",
+            LongStream.range(0, 100)
+                .flatMap(
+                    _ ->
+                        LongStream.of(
+                            startMillis + random.nextInt(1500),
+                            random.nextInt(3000),
+                            random.nextInt(50)))
+                .toArray());
+      }
+      fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second + 1000));
+      fixture.pipeline.drain();
+      maxFileCount = Math.max(maxFileCount, fixture.pipeline.getSpillFileCount());
+      if (second % 3 == 2) {
+        assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
+        fixture.replace(text, List.of(5, 5, 1, 3).get((int) second / 3), "results");
+      }
+    }
+    fixture.pipeline.finish();
+    assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
+    assertThat(maxFileCount > 0).isEqualTo(limitBytes == LIMIT_BYTES);
+    return fixture;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "deduplicate, input: named, by: [name], order_by: [time, value], release: prefix",
+        "aggregate, input: named, by: [level, rest, hour], compute: {total: sum(value), last: max(name)}",
+        "aggregate, input: named, by: [rest, hour], compute: {cards: count(distinct name)}",
+        "threshold, input: named, by: [key, hour], when: sum(value) > 60, order_by: [time], release: prefix, select: {at: time}",
+        "top, input: named, by: [name, hour], order_by: [value, time], limit: 2",
+        "custom, class: io.sealflow.engine.SharedSlotsTest$Counter, parameters: {expiry: 4000, clears_at: 3}, inputs: {events: named}, outputs: {counts: {name: string, count: int64, previous: string}}, order_by: [time, value], release: prefix, paths: [{from: events, to: counts, label: OW, gate: [name], preserves: [name]}]"
+      })
+  void outputIsEqualAcrossRestartsAndShardCounts(String definition) throws IOException {
+    PipelineFixture limited = runPipeline(definition, LIMIT_BYTES);
+    PipelineFixture unlimited = runPipeline(definition, Long.MAX_VALUE);
+    String sink =
+        limited.topology.sinks().stream()
+            .map(each -> each.name())
+            .filter(name -> name.startsWith("results"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(formatRows(limited, sink)).isNotEmpty().isEqualTo(formatRows(unlimited, sink));
+    assertThat(limited.pipeline.getPartitionCount())
+        .isEqualTo(unlimited.pipeline.getPartitionCount());
+  }
+
+  private static List<String> formatRows(PipelineFixture fixture, String sink) {
+    return fixture.drainAndRead(sink).stream().map(Object::toString).sorted().toList();
+  }
+
+  @Test
+  void snapshotOmitsColdPartitionsAndRestoreDoesNotLoadThem() throws IOException {
+    StateLayout layout = new StateLayout();
+    int word = layout.addWord("value");
+    List<Field> fields = List.of(Field.of("key", FieldType.INT64));
+    NamedTable source =
+        new NamedTable("state", new PartitionTable(fields, new int[0], layout), layout);
+    NamedTable target =
+        new NamedTable("state", new PartitionTable(fields, new int[0], layout), layout);
+    Disk directory = TestDisks.createDisk();
+    MemoryBudget budget = new MemoryBudget(32 << 20);
+    StateCache cache = TestTables.createCache(List.of(source), directory, budget);
+    TestTables.createCache(List.of(target), TestDisks.createDisk(), budget);
+    Batch keys =
+        Batch.of(100_000, Column.of(FieldType.INT64, LongStream.range(0, 100_000).toArray()));
+    source.table().findOrInsert(keys);
+    for (int checkpoint = 0; checkpoint < 5; checkpoint++) {
+      Slots active = source.table().find(keys.slice(0, 100));
+      IntStream.range(0, 100).forEach(row -> active.getWords(row)[active.getOffset(row) + word]++);
+      cache.writeColdPartitions().complete();
+    }
+    source.table().find(keys.slice(100, 101)).removePartition(0);
+    try (TableSnapshot snapshot = TestTables.startCopy(source, directory, target)) {
+      ((SlicedIo) snapshot::writeNextBlock).complete();
+    }
+    assertThat(source.table().getSpilledBytes()).isZero();
+    assertThat(target.table().estimateBytes()).isLessThan(source.table().estimateBytes() / 4);
+    assertThat(target.table().getPartitionCount()).isEqualTo(99_999);
+    Slots restored = target.table().find(keys);
+    for (int row = 0; row < keys.rowCount(); row++) {
+      assertThat(restored.isPresent(row)).isEqualTo(row != 100);
+      assertThat(restored.getWords(row)[restored.getOffset(row) + word])
+          .isEqualTo(row < 100 ? 5 : 0);
+    }
+  }
+}

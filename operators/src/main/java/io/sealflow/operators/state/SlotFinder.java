@@ -1,0 +1,110 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.Column;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Finds the slots of a chunk of keys, in memory and then on disk. */
+final class SlotFinder {
+  // For each row of the last call, its slot and the offset of that slot's header.
+  int[] slots = {};
+  int[] offsets = {};
+
+  private final PartitionTable table;
+  private final SlotStore store;
+  private final ChunkProber prober;
+
+  SlotFinder(PartitionTable table, SlotStore store) {
+    this.table = table;
+    this.store = store;
+    prober = new ChunkProber(store);
+  }
+
+  /** {@code rowWindows} has the window of each of {@code keys}, or only one if all are in it. */
+  void findSlots(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
+    if (slots.length < keys.rowCount()) {
+      slots = new int[keys.rowCount()];
+      offsets = new int[keys.rowCount()];
+    }
+    if (rowWindows.length == 1 && hasSmallDictionary(keys)) {
+      probeDictionary(rowWindows, keys, isInserting);
+    } else {
+      probeRows(rowWindows, keys, isInserting);
+    }
+  }
+
+  private static boolean hasSmallDictionary(Batch keys) {
+    if (keys.columns().size() != 1) {
+      return false;
+    }
+    Column key = keys.getColumn(0);
+    return key.type() == FieldType.STRING
+        && key.nulls() == null
+        && key.dictionary().length < keys.rowCount() / 2;
+  }
+
+  /** Probes one row for each dictionary entry that is in use. */
+  private void probeDictionary(WindowTable[] window, Batch keys, boolean isInserting) {
+    long[] entries = keys.getColumn(0).values();
+    int[] entryRows = new int[keys.getColumn(0).dictionary().length];
+    Arrays.fill(entryRows, -1);
+    for (int row = 0; row < keys.rowCount(); row++) {
+      entryRows[(int) entries[row]] = row;
+    }
+    int[] probedRows = Arrays.stream(entryRows).filter(row -> row >= 0).toArray();
+    probeRows(window, keys.gather(probedRows, 0, probedRows.length), isInserting);
+    int[] entrySlots = new int[entryRows.length];
+    for (int index = 0; index < probedRows.length; index++) {
+      entrySlots[(int) entries[probedRows[index]]] = slots[index];
+    }
+    for (int row = 0; row < keys.rowCount(); row++) {
+      slots[row] = entrySlots[(int) entries[row]];
+      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+    }
+  }
+
+  private void probeRows(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
+    EncodedKeys encoded = table.encodeKeyValues(keys);
+    boolean isCached = true;
+    for (WindowTable window : rowWindows) {
+      isCached &= window.uncachedCount == 0;
+    }
+    prober.findSlots(rowWindows, encoded, keys.rowCount(), isInserting && isCached, slots, offsets);
+    if (!isCached) {
+      resolveMisses(rowWindows, keys, encoded, isInserting);
+    }
+  }
+
+  /** Reads the rows that have no slot from disk, all together, and perhaps inserts the others. */
+  private void resolveMisses(
+      WindowTable[] rowWindows, Batch keys, EncodedKeys encoded, boolean isInserting) {
+    int windowMask = rowWindows.length > 1 ? -1 : 0;
+    int[] absentRows =
+        IntStream.range(0, keys.rowCount())
+            .filter(row -> slots[row] == SlotStore.NO_SLOT)
+            .toArray();
+    int[] rows =
+        windowMask == 0
+            ? absentRows
+            : Arrays.stream(absentRows).filter(row -> rowWindows[row].uncachedCount > 0).toArray();
+    if (rows.length > 0) {
+      Batch windowValues =
+          windowMask == 0
+              ? rowWindows[0].windowValues.gather(new int[rows.length], 0, rows.length)
+              : BatchBuilder.concatenate(
+                  Arrays.stream(rows).mapToObj(row -> rowWindows[row].windowValues).toList());
+      table
+          .getStoredPartitions()
+          .loadPartitions(
+              table.joinKeys(windowValues, keys.gather(rows, 0, rows.length)),
+              index -> rowWindows[rows[index] & windowMask].insertStoredKey(encoded, rows[index]));
+    }
+    for (int row : absentRows) {
+      slots[row] = rowWindows[row & windowMask].findSlot(encoded, row, isInserting);
+      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+    }
+  }
+}
