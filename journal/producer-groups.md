@@ -28,3 +28,8 @@ The rejected options were rejected by reasoning; none was built or measured.
 - An HTTP client whose events are all late no longer joins by sending them. It needs a `PUT`.
 - Producers that seal less often than every 30 s must declare that. The stored estimate of the period is unused.
 - Two rules remain because earlier cases need them: an import exempts the unopened members of its group, and a gateway's idle session counts as reachable.
+
+## Simulation
+
+`GroupScenario` runs three groups and 8 to 31 leases under faults. **7 of its first 100 seeds failed, and that is open.** The three failures that were read exceeded the 60 s for progress.
+One repeated on a later commit. Its journals had the small budget of an overloaded seed, which was exhausted, and its 37 members were still sealing, slowly.

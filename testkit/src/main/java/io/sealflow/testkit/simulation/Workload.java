@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import io.sealflow.client.AdminClient;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -25,6 +26,10 @@ final class Workload {
   private final SimulatedCluster cluster;
   private final AdminClient admin;
   private final List<ProducerHost> producers = new ArrayList<>();
+
+  /** The producers that no window waits for at the start. */
+  private final List<ProducerHost> lateJoiners;
+
   private final List<SinkReader> readers = new ArrayList<>();
   private final List<CompletableFuture<?>> operatorCalls = new ArrayList<>();
   private final long eventTimeLagMillis;
@@ -42,15 +47,25 @@ final class Workload {
     random = simulation.getRandom();
     admin = cluster.connect(simulation.addClient()).getAdminClient();
     inputs.forEach(input -> producers.add(new ProducerHost(simulation, cluster, input)));
+    lateJoiners =
+        producers.stream()
+            .filter(producer -> producer.getInput().permitsRelease(0, SealMap.CLOSED))
+            .toList();
     eventTimeLagMillis = random.nextBoolean() ? 0 : Duration.ofHours(1).toMillis();
     meanGapMillis = random.nextInt(30, 200);
     burstRowCount = isOverloaded ? 1000 : 40;
   }
 
-  /** Returns the inputs of the initial members, and that of one producer that may join later. */
+  /**
+   * Returns the inputs of the initial members, and of one producer that may join later, or many
+   * beside groups.
+   */
   static List<ProducerInput> createInputs(SimulatedPipeline pipeline, RandomGenerator random) {
     List<ProducerInput> inputs = new ArrayList<>();
-    for (int index = 0; index <= SimulatedPipeline.INITIAL_PRODUCER_COUNT; index++) {
+    Source events = pipeline.compiled().getTopology().sources().getFirst();
+    int initialCount = events.initialProducers().size();
+    int joinerCount = events.namedGroups().isEmpty() ? 1 : random.nextInt(8, 32);
+    for (int index = 0; index < initialCount + joinerCount; index++) {
       inputs.add(
           new ProducerInput(
               SimulatedPipeline.EVENTS,
@@ -58,7 +73,7 @@ final class Workload {
               index * EVENT_IDS_PER_PRODUCER,
               random.nextBoolean()));
     }
-    inputs.getLast().recordAbsence();
+    inputs.stream().skip(initialCount).forEach(ProducerInput::recordAbsence);
     if (pipeline.variant().hasSecondSource()) {
       inputs.add(new ProducerInput(SimulatedPipeline.CAPTURES, "0", -EVENT_IDS_PER_PRODUCER, true));
     }
@@ -67,6 +82,10 @@ final class Workload {
 
   AdminClient getAdmin() {
     return admin;
+  }
+
+  List<ProducerHost> getLateJoiners() {
+    return lateJoiners;
   }
 
   List<SinkReader> getReaders() {
@@ -95,7 +114,7 @@ final class Workload {
   /** Starts the initial members, and the input of all producers. */
   void startProducers() {
     for (ProducerHost producer : producers) {
-      if (!isLateJoiner(producer)) {
+      if (!lateJoiners.contains(producer)) {
         producer.startSuccessor();
       }
       generateInput(producer);
@@ -161,10 +180,6 @@ final class Workload {
     return () ->
         operatorCalls.add(
             drained.handle((_, _) -> name).thenCompose(_ -> admin.setDraining(name, false)));
-  }
-
-  private static boolean isLateJoiner(ProducerHost producer) {
-    return producer.getInput().name.equals("" + SimulatedPipeline.INITIAL_PRODUCER_COUNT);
   }
 
   private void generateInput(ProducerHost producer) {
