@@ -10,3 +10,5 @@ because the part size of `CallbackQueue` grows from the start of each engine. A 
 
 **Considered; no fix has been tried.** Flushing the output of the completed callbacks at a failure would make the comparison exact. But that needs memory while the failed callback may retain the heap, and is impossible for a callback that cannot be aborted.
 Ignoring the stored entries would let a skip take a delivered record.
+
+**Closed later** by [another design](input-frontier.md).

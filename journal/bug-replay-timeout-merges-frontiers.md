@@ -15,3 +15,5 @@
 **Still open.** The frontiers are merged if the nodes are live but unreachable for 30 s, after 5 s without credit, and during a replacement's switch. `queryIsSkippableAfterALongPartitionFromItsLog` is expected to fail.
 
 **Test.** `WaitingPoisonRecordTest.queryIsSkippableAfterALongOutageOfItsLog`. The first attempt passed it, but failed on real processes: it counted live nodes, and those included the targets of the log's repair.
+
+**Closed later** by [another design](input-frontier.md).

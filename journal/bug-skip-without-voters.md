@@ -21,3 +21,5 @@ a spare replaces the absent voter before the lost disk is repaired; the stopped 
 **Still open.** A model-run review reproduced the first two limits in simulation, for sealed and ordered stages. `deliveredRecordCannotBeSkippedAfterTheRestoreOfAnOldMarker` and `deliveredRecordCannotBeSkippedAfterASpareReplacesTheAbsentVoter` are expected to fail.
 The spare is placed only if the third replica has not yet reached the record.
 The third limit remains a suspicion: with the polls or the chunks of their `ARRIVAL` output dropped, the replicas reported no stop, so nothing could be skipped. A loss of that output later in the run was not tried.
+
+**Closed later** by [another design](input-frontier.md).

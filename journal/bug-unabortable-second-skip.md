@@ -18,3 +18,5 @@
 
 **Still open.** A model-run review reproduced the limit for disk space: `uncountedSkipMovesToTheFailingRecordWithoutSpillSpace` is expected to fail. The disks shrink to 300 MiB during the replay, and the shard stops at the same id again.
 With 100 MiB, which leave no room for a checkpoint, the skip moved. A lack of credit and the barrier were not tried.
+
+**Closed later** by [another design](input-frontier.md).
