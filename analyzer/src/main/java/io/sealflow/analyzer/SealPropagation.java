@@ -55,6 +55,7 @@ final class SealPropagation {
         termsByStream.put(source.name(), List.of(SealTerms.createSourceTerm(source, seal, rules)));
       }
     }
+    IntervalTimeChoice times = new IntervalTimeChoice(pipeline, this::getTerms);
     for (String stream : graph.getTopologicalOrder()) {
       DependencyGraph.Origin origin = graph.findOrigin(stream);
       if (origin != null) {
@@ -62,7 +63,10 @@ final class SealPropagation {
             graph.isOnCycle(stream)
                 ? new SealLoss("`" + stream + "` is on a cycle, which no seal leaves", null)
                 : deriveTerms(origin.component(), origin.output());
-        if (loss != null) {
+        List<SealTerm> chosen = graph.isOnCycle(stream) ? List.of() : times.chooseTerms(origin);
+        if (!chosen.isEmpty()) {
+          termsByStream.put(stream, chosen);
+        } else if (loss != null) {
           losses.put(stream, loss);
         }
       }

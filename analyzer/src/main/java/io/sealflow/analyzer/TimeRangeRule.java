@@ -9,6 +9,7 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.protocol.time.TimeMapping;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -82,6 +83,32 @@ record TimeRangeRule(
                     interval.leftField(),
                     leftWindow,
                     field.closing().appendShift(-interval.toMillis()))));
+  }
+
+  /**
+   * Returns the terms that close the pairs of an inner join by the fields of their right record, or
+   * none unless both times are sealed.
+   */
+  List<SealTerm> getRightPairTerms(JoinInterval interval) {
+    List<SealTerm> ownTerms = getTerms(RIGHT);
+    List<String> names = SealTerms.getCommonTimeFields(ownTerms);
+    List<SealTerm> leftTerms = getTimeTerms(LEFT, interval.leftField());
+    String time = interval.rightField();
+    if (leftTerms.isEmpty() || !names.contains(time)) {
+      return List.of();
+    }
+    List<SealTerm> terms = new ArrayList<>(ownTerms);
+    for (SealTerm own : ownTerms) {
+      TimeMapping window = own.getTimeField(time).window();
+      mapFields(
+              leftTerms,
+              field ->
+                  List.of(
+                      new TimeField(
+                          time, window, field.closing().appendShift(interval.fromMillis()))))
+          .forEach(match -> terms.add(SealTerms.extendTerm(match, own, names, rules)));
+    }
+    return terms;
   }
 
   /**

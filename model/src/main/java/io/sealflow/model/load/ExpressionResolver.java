@@ -323,6 +323,8 @@ final class ExpressionResolver {
   private Expression resolveCall(SqlParser.CallContext tree) {
     String name = tree.name().getText().toLowerCase(Locale.ROOT);
     Position position = getPosition(tree.start);
+    // An unknown aggregate would otherwise be reported as a fault of its arguments.
+    new FunctionCall(name, List.of(), position).requireKnownName();
     if ((tree.star != null || tree.DISTINCT() != null) && !name.equals("count")) {
       throw ErrorCode.INVALID_VALUE.createException(
           position, "only count() takes * or DISTINCT, but this is " + name + "()");

@@ -71,6 +71,12 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
     };
   }
 
+  void requireKnownName() {
+    if (!AGGREGATE_NAMES.contains(name) && !REWRITTEN_NAMES.contains(name)) {
+      findFunction();
+    }
+  }
+
   private ScalarFunction findFunction() {
     List<String> names = new ArrayList<>();
     for (ScalarFunction function : ScalarFunction.values()) {

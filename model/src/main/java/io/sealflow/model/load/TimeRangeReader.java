@@ -37,7 +37,7 @@ record TimeRangeReader(Node.Mapping section, ErrorCollector errors) {
         || sizeMillis / everyMillis > MAX_PANE_COUNT) {
       throw createError(
           details,
-          "'size' must be 1 to %d times 'every', which must be at least %dms, but they are %s and %s"
+          "'size' must be a multiple of 'every', by a factor of at most %d, and 'every' at least %dms, but they are %s and %s"
               .formatted(
                   MAX_PANE_COUNT,
                   MIN_PANE_MILLIS,

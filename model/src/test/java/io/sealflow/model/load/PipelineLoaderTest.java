@@ -155,9 +155,10 @@ class PipelineLoaderTest {
       a: {type: map, input: events}                                                | exactly one of 'select'
       a: {type: map, input: events, add: {m: window(time, '1m')}}                  | in double quotes
       a: {type: aggregate, input: events, by: [hour], compute: {x: amount}}        | add it to 'by'
+      a: {type: aggregate, input: events, by: [hour], compute: {x: median(amount)}} | unknown function 'median'
       a: {type: sequence, input: events, order_by: [tme]}                          | did you mean 'time'?
       a: {type: map, input: events, add: {d: "window(time, '1d', 'New York')"}}    | is not a time zone
-      a: {type: aggregate, input: events, by: [], compute: {n: count(*)}, sliding: {time: time, size: 10m, every: 3m}} | 1 to 1440 times
+      a: {type: aggregate, input: events, by: [], compute: {n: count(*)}, sliding: {time: time, size: 10m, every: 3m}} | must be a multiple of
       a: {type: aggregate, input: events, by: [], compute: {n: count(*)}, sliding: {time: card, size: 9m, every: 3m}} | must be a timestamp
       a: {type: join, inputs: {left: events, right: events}, on: [], interval: {time: time, from: 1s, to: -1s}} | 'from' is after 'to'
       a: {type: join, inputs: {left: events, right: events}, on: [], interval: {time: time, from: 0s, to: 1s}, order_by: [time]} | remove 'order_by'

@@ -92,7 +92,7 @@ public final class Oracle {
     List<ComponentRun> orderedRuns = selectRuns(runs, Coordination.ORDER).toList();
     orderedRuns.forEach(run -> run.replayOrder(getRecordedOrder(run)));
     processArrivals(runs);
-    SealedTimes times = new SealedTimes(analysis.pipeline());
+    SealedTimes times = new SealedTimes(analysis);
     for (ComponentRun run :
         selectRuns(runs, Coordination.SEAL)
             .sorted(Comparator.comparingInt(this::findLastAwaitedStream))

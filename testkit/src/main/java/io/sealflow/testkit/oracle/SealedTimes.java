@@ -1,5 +1,7 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
@@ -21,11 +23,14 @@ import java.util.Set;
  * computed from that timestamp.
  */
 public final class SealedTimes {
+  private final Analysis analysis;
   private final Pipeline pipeline;
   private final Map<String, Set<Map<String, TimeMapping>>> derivations = new HashMap<>();
 
-  public SealedTimes(Pipeline pipeline) {
-    this.pipeline = pipeline;
+  /** Takes from {@code analysis} only by which time the pairs of an interval join are sealed. */
+  public SealedTimes(Analysis analysis) {
+    this.analysis = analysis;
+    pipeline = analysis.pipeline();
     for (Source source : pipeline.sources()) {
       Map<String, TimeMapping> fields = new HashMap<>();
       Source.Seal seal = source.seal();
@@ -45,6 +50,67 @@ public final class SealedTimes {
     if (known != null) {
       return known;
     }
+    Set<Map<String, TimeMapping>> left = derivePairs(stream, false);
+    Set<Map<String, TimeMapping>> result = left.isEmpty() ? deriveStream(stream) : left;
+    if (isSealedByRightTime(stream)) {
+      result = derivePairs(stream, true);
+    }
+    derivations.put(stream, result);
+    return result;
+  }
+
+  /**
+   * Returns whether {@code stream} holds pairs of an interval join that are sealed by their right
+   * time.
+   */
+  public boolean isSealedByRightTime(String stream) {
+    Set<Map<String, TimeMapping>> routes = derivePairs(stream, false);
+    return !routes.isEmpty()
+        && !analysis.getStream(stream).terms().stream()
+            .filter(term -> !term.awaitsEndOfStream())
+            .flatMap(term -> term.timeFields().stream())
+            .allMatch(field -> routes.stream().anyMatch(route -> route.containsKey(field.name())));
+  }
+
+  /**
+   * Returns the derivations from one input of an inner interval join, or none unless only filters,
+   * maps and lookups lie between that join and {@code stream}.
+   */
+  private Set<Map<String, TimeMapping>> derivePairs(String stream, boolean followsRight) {
+    StreamAnalysis properties = analysis.getStream(stream);
+    String producer = properties.component();
+    Set<Map<String, TimeMapping>> result = new HashSet<>();
+    if (producer == null || properties.onCycle()) {
+      return result;
+    }
+    Component component = pipeline.getComponent(producer);
+    String first = component.getInputs().getFirst().stream();
+    ComponentPath path = component.signature().paths().getFirst();
+    if (component instanceof Component.Filter
+        || component instanceof Component.Mapping
+        || component instanceof Component.Lookup) {
+      derivePairs(first, followsRight)
+          .forEach(input -> result.add(deriveOutput(component, path, input)));
+    } else if (component instanceof Component.Join join
+        && join.interval() != null
+        && join.kind() == Component.JoinKind.INNER) {
+      for (var input : getDerivations(followsRight ? join.getInputs().getLast().stream() : first)) {
+        result.add(followsRight ? deriveRightFields(join, input) : deriveOutput(join, path, input));
+      }
+    }
+    return result;
+  }
+
+  private static Map<String, TimeMapping> deriveRightFields(
+      Component.Join join, Map<String, TimeMapping> input) {
+    Map<String, TimeMapping> output = new HashMap<>(input);
+    output.keySet().retainAll(join.on());
+    join.getRightCopies()
+        .forEach((copy, original) -> output.compute(copy, (_, _) -> input.get(original)));
+    return output;
+  }
+
+  private Set<Map<String, TimeMapping>> deriveStream(String stream) {
     Set<Map<String, TimeMapping>> result = new HashSet<>();
     for (Component component : pipeline.components()) {
       for (Signature.Output output : component.getOutputs()) {
@@ -56,7 +122,6 @@ public final class SealedTimes {
         }
       }
     }
-    derivations.put(stream, result);
     return result;
   }
 

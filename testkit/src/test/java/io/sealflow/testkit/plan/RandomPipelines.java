@@ -121,6 +121,33 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /** Returns a pipeline that groups the pairs of an inner interval join by their right time. */
+  static String generateRightTimeChain(Random random) {
+    RandomPipelines pipelines;
+    do {
+      pipelines = new RandomPipelines(random);
+      pipelines.addSources();
+      int fromMillis = random.nextInt(-60, 30);
+      List<String> times = List.of("ts", "ts", "w10", "w70");
+      pipelines.tryAdd(
+          "pairs",
+          "type: join, inputs: {left: %s, right: %s}, on: [k, v], interval: {time: %s, right_time: %s, from: %dms, to: %dms}"
+              .formatted(
+                  pipelines.chooseStream().name(),
+                  pipelines.chooseStream().name(),
+                  pipelines.choose(times),
+                  pipelines.choose(times),
+                  fromMillis,
+                  fromMillis + random.nextInt(110)));
+      pipelines.tryAdd(
+          "later",
+          "type: map, input: pairs, select: {id: id, k: k, v: v, ts: right_ts, w10: right_w10, w100: right_w100}");
+    } while (!pipelines.tryAdd(
+        "counts", "type: aggregate, input: later, by: [w10], compute: {v: count(*)}"));
+    pipelines.addChain("later", random.nextInt(3));
+    return pipelines.generate(0);
+  }
+
   private boolean tryAddPrefixRelease() {
     String definition =
         random.nextInt(4) == 0

@@ -26,7 +26,7 @@ final class WaitLimits {
 
   WaitLimits(Analysis analysis) {
     this.analysis = analysis;
-    times = new SealedTimes(analysis.pipeline());
+    times = new SealedTimes(analysis);
   }
 
   long getLimitMillis(String stream) {
@@ -37,10 +37,20 @@ final class WaitLimits {
     }
     ComponentAnalysis placement = analysis.getComponent(name);
     return getAddedMillis(placement)
+        + (times.isSealedByRightTime(stream) ? getRightTimeMillis(name) : 0)
         + placement.component().getInputs().stream()
             .mapToLong(input -> getLimitMillis(input.stream()))
             .max()
             .orElseThrow();
+  }
+
+  /** A right record waits for the interval's {@code from}, in place of its {@code to}. */
+  private long getRightTimeMillis(String name) {
+    Component component = analysis.getComponent(name).component();
+    JoinInterval interval = component.interval();
+    return interval == null
+        ? getRightTimeMillis(component.getInputs().getFirst().stream())
+        : Math.max(0, Math.abs(interval.fromMillis()) - Math.abs(interval.toMillis()));
   }
 
   private long getAddedMillis(ComponentAnalysis placement) {
