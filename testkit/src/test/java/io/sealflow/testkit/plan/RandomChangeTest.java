@@ -1,5 +1,7 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.model.load.CustomClassResolver;
+import io.sealflow.analyzer.Analyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
@@ -108,8 +110,8 @@ class RandomChangeTest {
   @MethodSource("io.sealflow.testkit.plan.PlannedExecutionTest#getSeeds")
   void upgradeKeepsWindowsThatKeySealsHaveClosed(long seed) {
     Random random = new Random(new Random(seed).nextLong());
-    String text = RandomPipelines.generateTimeRangeChain(random);
-    Bundle released =
+    String text = generateReleasedChain(random);
+Bundle released =
         Bundles.create(
             new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V2),
             List.of(),
@@ -370,6 +372,17 @@ class RandomChangeTest {
           .filter(change -> change.name().equals(name))
           .findFirst()
           .orElseThrow();
+    }
+  }
+
+  /** Omits the pipelines that only later rules accept, which no upgrade can start from. */
+  private static String generateReleasedChain(Random random) {
+    while (true) {
+      String text = RandomPipelines.generateTimeRangeChain(random);
+      var files = new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V2);
+      if (!Analyzer.analyze(PipelineLoader.load(files, CustomClassResolver.NONE)).hasErrors()) {
+        return text;
+      }
     }
   }
 }
