@@ -1,15 +1,15 @@
 package io.sealflow.testkit.plan;
 
-import io.sealflow.model.load.CustomClassResolver;
-import io.sealflow.analyzer.Analyzer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.Analyzer;
 import io.sealflow.analyzer.StreamLabel;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
+import io.sealflow.model.load.CustomClassResolver;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
@@ -111,7 +111,7 @@ class RandomChangeTest {
   void upgradeKeepsWindowsThatKeySealsHaveClosed(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     String text = generateReleasedChain(random);
-Bundle released =
+    Bundle released =
         Bundles.create(
             new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V2),
             List.of(),
