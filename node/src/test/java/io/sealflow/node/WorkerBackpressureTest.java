@@ -146,7 +146,7 @@ class WorkerBackpressureTest {
         .allMatch(
             node ->
                 node.getDisk().getFileSizes().keySet().stream()
-                    .anyMatch(path -> path.contains("/scratch-")));
+                    .anyMatch(path -> path.contains("/sorted-")));
     getWorkers().forEach(SimulatedNode::restart);
     await(events.seal(200_000));
     assertDeliveredSum(200_000);
@@ -179,7 +179,7 @@ class WorkerBackpressureTest {
     simulation.runUntil(
         () ->
             getWorkers().getFirst().getDisk().getFileSizes().keySet().stream()
-                .anyMatch(path -> path.contains("/scratch-")),
+                .anyMatch(path -> path.contains("/sorted-")),
         TIMEOUT);
 
     sendRows(events, 200_000, row -> 1000 + row / 200, row -> row / 2 % 100 * 1000);
@@ -188,13 +188,12 @@ class WorkerBackpressureTest {
   }
 
   @Test
-  void oneWindowThatExceedsBothHeapAndJournalRaisesAnAlarm() {
+  void oneWindowThatExceedsBothHeapAndJournalCloses() {
     startCounts();
-    queueRows(events, 200_000);
-    simulation.runFor(Duration.ofSeconds(90));
-    assertThat(await(client.getAdminClient().getStatus()).alarms())
-        .isNotEmpty()
-        .allMatch(alarm -> alarm.message().contains("raise the setting memory or disk_budget"));
+    sendRows(events, 200_000, row -> row, _ -> 0);
+    await(events.seal(1000));
+    assertDeliveredSum(200_000);
+    assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
   }
 
   @Test
