@@ -1,6 +1,5 @@
 package io.sealflow.store;
 
-import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -16,7 +15,8 @@ final class BatchLookup {
   private final long[] hashes;
   private final int hashOffset;
   private final ObjIntConsumer<Entry> receiver;
-  private final BitSet pendingKeys = new BitSet();
+  private final boolean[] isPending;
+  private final long[] lineWords = new long[BloomFilter.LINE_WORD_COUNT];
 
   // For each candidate of the current run: the index of its key, its file, and a position there.
   private final int[] keyIndexes;
@@ -33,6 +33,7 @@ final class BatchLookup {
     this.receiver = receiver;
     keys = new Entry[keyCount];
     hashes = new long[keyCount];
+    isPending = new boolean[keyCount];
     keyIndexes = new int[keyCount];
     files = new RunFile[keyCount];
     positions = new int[keyCount];
@@ -42,18 +43,18 @@ final class BatchLookup {
   void addKey(int index, byte[] key) {
     keys[index] = Entry.ofKey(key);
     hashes[index] = keys[index].computeKeyHash();
-    pendingKeys.set(index);
+    isPending[index] = true;
   }
 
   /** Searches for the keys that no newer run has had. */
   void searchRun(Run run) {
-    int candidateCount = findBlocks(findFiles(run));
+    int candidateCount = run.getExtents().isEmpty() ? 0 : findBlocks(run, findFiles(run));
     prefetchPositions(candidateCount);
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int index = keyIndexes[candidate];
       Entry entry = cursor.seekKey(files[candidate], blocks[candidate], keys[index]);
       if (entry != null && entry.compareKeys(keys[index]) == 0) {
-        pendingKeys.clear(index);
+        isPending[index] = false;
         receiver.accept(entry, index);
       }
     }
@@ -61,11 +62,9 @@ final class BatchLookup {
 
   private int findFiles(Run run) {
     int count = 0;
-    for (int index = pendingKeys.nextSetBit(0);
-        index >= 0;
-        index = pendingKeys.nextSetBit(index + 1)) {
-      RunFile file = run.findFile(keys[index], hashOffset);
-      if (file != null) {
+    for (int index = 0; index < keys.length; index++) {
+      if (isPending[index]) {
+        RunFile file = run.findCandidate(keys[index]).file();
         keyIndexes[count] = index;
         files[count] = file;
         positions[count++] = file.getFilterPosition(hashes[index]);
@@ -75,13 +74,14 @@ final class BatchLookup {
   }
 
   /** Keeps the candidates that pass their file's filter, and returns their number. */
-  private int findBlocks(int candidateCount) {
+  private int findBlocks(Run run, int candidateCount) {
     prefetchPositions(candidateCount);
     int count = 0;
     for (int candidate = 0; candidate < candidateCount; candidate++) {
       int index = keyIndexes[candidate];
       RunFile file = files[candidate];
-      if (file.mayContain(hashes[index])) {
+      if (file.mayContain(hashes[index], lineWords)
+          && run.findCandidate(keys[index]).containsKey(keys[index], hashOffset)) {
         keyIndexes[count] = index;
         files[count] = file;
         blocks[count] = cursor.findBlock(file, keys[index]);

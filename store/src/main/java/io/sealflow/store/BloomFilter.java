@@ -1,6 +1,7 @@
 package io.sealflow.store;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * A Bloom filter in which a key sets one bit in each of seven words of one cache line. The eighth
@@ -9,7 +10,7 @@ import java.nio.ByteBuffer;
 final class BloomFilter {
   static final int LINE_BYTES = 64;
 
-  private static final int LINE_WORD_COUNT = LINE_BYTES / Long.BYTES;
+  static final int LINE_WORD_COUNT = LINE_BYTES / Long.BYTES;
   private static final int DATA_WORD_COUNT = LINE_WORD_COUNT - 1;
   private static final int BITS_PER_INDEX = 6;
 
@@ -19,6 +20,11 @@ final class BloomFilter {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final long[] words;
+
+  /** Hashes are added in groups, so that their cache misses overlap. */
+  private final long[] pendingHashes = new long[256];
+
+  private int pendingCount;
 
   BloomFilter(int keyCount) {
     words = new long[Math.max(1, Math.ceilDiv(keyCount, KEYS_PER_LINE)) * LINE_WORD_COUNT];
@@ -33,13 +39,26 @@ final class BloomFilter {
   }
 
   void addHash(long hash) {
-    int start = getLine(hash, getLineCount()) * LINE_WORD_COUNT;
-    for (int word = 0; word < DATA_WORD_COUNT; word++) {
-      words[start + word] |= 1L << (hash >>> (word * BITS_PER_INDEX));
+    pendingHashes[pendingCount++] = hash;
+    if (pendingCount == pendingHashes.length) {
+      setPendingBits();
     }
   }
 
+  private void setPendingBits() {
+    int lineCount = getLineCount();
+    for (int word = 0; word < DATA_WORD_COUNT; word++) {
+      for (int index = 0; index < pendingCount; index++) {
+        long hash = pendingHashes[index];
+        words[getLine(hash, lineCount) * LINE_WORD_COUNT + word] |=
+            1L << (hash >>> (word * BITS_PER_INDEX));
+      }
+    }
+    pendingCount = 0;
+  }
+
   ByteBuffer encodeLines() {
+    setPendingBits();
     for (int line = 0; line < getLineCount(); line++) {
       long checksum = (line + 1L) * MULTIPLIER;
       for (int word = 0; word < DATA_WORD_COUNT; word++) {
@@ -47,23 +66,20 @@ final class BloomFilter {
       }
       words[line * LINE_WORD_COUNT + DATA_WORD_COUNT] = checksum;
     }
-    ByteBuffer bytes = ByteBuffer.allocate(words.length * Long.BYTES);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(words.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
     bytes.asLongBuffer().put(words);
     return bytes;
   }
 
-  /**
-   * Tests {@code line}, which is at {@code position} in {@code file}. A corrupt line excludes no
-   * key.
-   */
-  static boolean mayContain(ByteBuffer file, int position, int line, long hash) {
+  /** Tests the {@code words} of {@code line}. A corrupt line excludes no key. */
+  static boolean mayContain(long[] words, int line, long hash) {
     long checksum = (line + 1L) * MULTIPLIER;
     long matches = 1;
     for (int word = 0; word < DATA_WORD_COUNT; word++) {
-      long bits = file.getLong(position + word * Long.BYTES);
-      checksum = Long.rotateLeft(checksum, 1) + bits;
-      matches &= bits >>> (hash >>> (word * BITS_PER_INDEX));
+      checksum = Long.rotateLeft(checksum, 1) + words[word];
+      matches &= words[word] >>> (hash >>> (word * BITS_PER_INDEX));
     }
-    return matches != 0 || checksum != file.getLong(position + DATA_WORD_COUNT * Long.BYTES);
+    return matches != 0 || checksum != words[DATA_WORD_COUNT];
   }
 }

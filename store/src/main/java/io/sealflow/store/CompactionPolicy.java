@@ -8,7 +8,7 @@ final class CompactionPolicy {
   static final int MERGED_RUN_COUNT = 4;
 
   /** Beyond this many runs, each write does some compaction. */
-  static final int MAX_RUN_COUNT = 16;
+  static final int MAX_RUN_COUNT = 10;
 
   /** Exceeds the number of tiers, so that such compaction keeps up with the writes. */
   static final int FORCED_BYTES_PER_WRITTEN_BYTE = 8;

@@ -47,16 +47,9 @@ final class Run {
     return low;
   }
 
-  /** Returns the only file that can have {@code key}, or null. */
-  @Nullable RunFile findFile(Entry key, int hashOffset) {
-    int index = findExtent(key);
-    if (index == extents.size()) {
-      return null;
-    }
-    Extent extent = extents.get(index);
-    return key.compareKeys(extent.from()) >= 0 && extent.hashes().containsKey(key, hashOffset)
-        ? extent.file()
-        : null;
+  /** Returns the only extent that can have {@code key}. The run must not be empty. */
+  Extent findCandidate(Entry key) {
+    return extents.get(extents.size() == 1 ? 0 : Math.min(extents.size() - 1, findExtent(key)));
   }
 
   /** Removes the keys from {@code fromKey} to before {@code toKey}, without rewriting a file. */

@@ -5,6 +5,8 @@ import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 /**
  * An immutable file of entries in key order. Its filter and its index stay in the page cache, so an
@@ -37,6 +39,7 @@ final class RunFile {
 
   private final FileMapping mapping;
   private final ByteBuffer bytes;
+  private final LongBuffer words;
   private final int filterPosition;
   private final int filterLineCount;
   private final int indexPosition;
@@ -46,6 +49,7 @@ final class RunFile {
     this.name = name;
     this.mapping = mapping;
     bytes = mapping.getBytes();
+    words = bytes.duplicate().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
     sizeBytes = bytes.capacity();
     int footerPosition = sizeBytes - FOOTER_BYTES;
     if (footerPosition < 0
@@ -72,9 +76,11 @@ final class RunFile {
     return bytes.get(position);
   }
 
-  boolean mayContain(long hash) {
-    return BloomFilter.mayContain(
-        bytes, getFilterPosition(hash), BloomFilter.getLine(hash, filterLineCount), hash);
+  /** Overwrites {@code lineWords}: one copy costs less than a checked read of each word. */
+  boolean mayContain(long hash, long[] lineWords) {
+    int line = BloomFilter.getLine(hash, filterLineCount);
+    words.get(filterPosition / Long.BYTES + line * BloomFilter.LINE_WORD_COUNT, lineWords);
+    return BloomFilter.mayContain(lineWords, line, hash);
   }
 
   /** Compares the first 16 bytes of {@code key} with those of the first key of {@code block}. */

@@ -31,7 +31,8 @@ final class RunFileWriter {
   private final WireWriter index = new WireWriter();
   private final MessageDigest digest;
   private final CRC32C checksum = new CRC32C();
-  private final WireWriter lastKey = new WireWriter();
+
+  private int lastEntryStart;
   private byte[] firstKey = Keys.FIRST;
   private int writtenBytes;
   private int blockStart;
@@ -62,9 +63,8 @@ final class RunFileWriter {
       addIndexEntry(entry.firstWord, entry.secondWord);
       firstKey = entryCount == 0 ? entry.copyKey() : firstKey;
     }
+    lastEntryStart = buffer.size();
     buffer.writeRaw(entry.bytes, entry.start, entry.end - entry.start);
-    lastKey.reset();
-    lastKey.writeRaw(entry.bytes, entry.keyStart, entry.keyEnd - entry.keyStart);
     filter.addHash(entry.computeKeyHash());
     maxExpiryTime = Math.max(maxExpiryTime, entry.expiryTime);
     entryCount++;
@@ -75,6 +75,10 @@ final class RunFileWriter {
 
   /** Completes the file, which must have an entry, and returns its whole extent. */
   Extent finishFile() {
+    // Only a further entry would have overwritten the last one in the buffer.
+    Entry lastEntry = new Entry();
+    lastEntry.readEntry(buffer.getBuffer(), lastEntryStart);
+    byte[] endKey = Keys.getSuccessor(lastEntry.copyKey());
     if (buffer.size() > blockStart) {
       endBlock();
     }
@@ -94,11 +98,7 @@ final class RunFileWriter {
     String hash = HexFormat.of().formatHex(digest.digest(), 0, CONTENT_HASH_BYTES);
     String name = new RunFileName(number, hash, (int) checksum.getValue()).toString();
     directory.getDisk().rename(RunDirectory.getScratchName(number), name);
-    return new Extent(
-        directory.openFile(name),
-        firstKey,
-        Keys.getSuccessor(lastKey.toByteArray()),
-        HashRange.ALL);
+    return new Extent(directory.openFile(name), firstKey, endKey, HashRange.ALL);
   }
 
   void deleteFile() {

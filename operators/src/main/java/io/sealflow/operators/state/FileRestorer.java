@@ -91,6 +91,8 @@ public final class FileRestorer {
       target.entries.inheritFiles(files.manifest(), directory, hashes);
     }
     target.partitionBytes = files.partitionBytes();
+    target.maxFirstWord =
+        table.isCoalescing() ? Long.MAX_VALUE : Math.max(target.maxFirstWord, files.maxFirstWord());
     if (files.windows().isEmpty() || !hashes.equals(files.hashes())) {
       return countPartitions(hashes);
     }

@@ -5,7 +5,6 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Finds the slots of a chunk of keys, in memory and then on disk. */
 final class SlotFinder {
@@ -82,14 +81,7 @@ final class SlotFinder {
   private void resolveMisses(
       WindowTable[] rowWindows, Batch keys, EncodedKeys encoded, boolean isInserting) {
     int windowMask = rowWindows.length > 1 ? -1 : 0;
-    int[] absentRows =
-        IntStream.range(0, keys.rowCount())
-            .filter(row -> slots[row] == SlotStore.NO_SLOT)
-            .toArray();
-    int[] rows =
-        windowMask == 0
-            ? absentRows
-            : Arrays.stream(absentRows).filter(row -> rowWindows[row].uncachedCount > 0).toArray();
+    int[] rows = findUncachedRows(rowWindows, encoded.words()[0], keys.rowCount());
     if (rows.length > 0) {
       Batch windowValues =
           windowMask == 0
@@ -102,9 +94,30 @@ final class SlotFinder {
               table.joinKeys(windowValues, keys.gather(rows, 0, rows.length)),
               index -> rowWindows[rows[index] & windowMask].insertStoredKey(encoded, rows[index]));
     }
-    for (int row : absentRows) {
-      slots[row] = rowWindows[row & windowMask].findSlot(encoded, row, isInserting);
-      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+    if (windowMask == 0) {
+      encoded.computeHashes(keys.rowCount());
+      rowWindows[0].prefetchBuckets(encoded.hashes(), keys.rowCount());
     }
+    for (int row = 0; row < keys.rowCount(); row++) {
+      if (slots[row] == SlotStore.NO_SLOT) {
+        slots[row] = rowWindows[row & windowMask].findSlot(encoded, row, isInserting);
+        offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+      }
+    }
+  }
+
+  /** Returns the rows without a slot whose partition may be on disk. */
+  private int[] findUncachedRows(WindowTable[] rowWindows, long[] firstWords, int rowCount) {
+    long maxFirstWord = table.getStoredPartitions().maxFirstWord;
+    int[] rows = new int[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (slots[row] == SlotStore.NO_SLOT
+          && firstWords[row] <= maxFirstWord
+          && rowWindows[rowWindows.length > 1 ? row : 0].uncachedCount > 0) {
+        rows[count++] = row;
+      }
+    }
+    return Arrays.copyOf(rows, count);
   }
 }

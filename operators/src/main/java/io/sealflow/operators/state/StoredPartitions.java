@@ -36,6 +36,11 @@ final class StoredPartitions {
   /** The rows whose key had to be searched on disk. */
   long missCount;
 
+  /**
+   * No stored key has a greater first word, so new ascending identifiers need no search on disk.
+   */
+  long maxFirstWord = Long.MIN_VALUE;
+
   private final CacheFlags flags;
   private final int[] hashColumns;
   private final WireWriter key = new WireWriter();
@@ -117,7 +122,9 @@ final class StoredPartitions {
               dirtySlots, from, Math.min(dirtySlots.length, from + Slots.CHUNK_ROW_COUNT));
       Batch keys = table.readKeys(window, chunk);
       long[] hashes = shardKey.hasher().apply(keys.project(hashColumns));
+      long[] firstWords = table.encodeKeys(keys).words()[0];
       for (int row = 0; row < chunk.length; row++) {
+        maxFirstWord = Math.max(maxFirstWord, firstWords[row]);
         keyCodec.encodeKey(keys, row, hashes[row], key);
         slotCodec.encodeSlot(chunk[row], value);
         pendingWrites.putValue(key, value);
@@ -161,7 +168,8 @@ final class StoredPartitions {
             shardKey.hashes(),
             slotCodec.getWordCount(),
             table.isCoalescing() ? List.of() : windows,
-            partitionBytes);
+            partitionBytes,
+            table.isCoalescing() ? Long.MAX_VALUE : maxFirstWord);
   }
 
   private List<byte[]> encodeKeys(Batch keys) {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param wordCount the words in each value of {@link SlotCodec}
  * @param windows empty if the table coalesces its windows
  * @param partitionBytes the mean heap of a partition
+ * @param maxFirstWord bounds the first word of the keys, without their window fields
  */
 public record TableFiles(
     StoreManifest manifest,
@@ -19,7 +20,8 @@ public record TableFiles(
     HashRange hashes,
     int wordCount,
     List<WindowSize> windows,
-    long partitionBytes) {
+    long partitionBytes,
+    long maxFirstWord) {
   /** The number of stored partitions whose keys start with the encoded window {@code prefix}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record WindowSize(byte[] prefix, long partitionCount) {}
