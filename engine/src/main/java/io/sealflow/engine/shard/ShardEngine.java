@@ -393,7 +393,7 @@ public final class ShardEngine implements StageEngine {
       @Override
       public boolean proceed() throws IOException {
         if (!isDetachable()) {
-          runners.forEach(TaskRunner::retainClosedWindows);
+          cache.coalesceWindows(); runners.forEach(TaskRunner::retainClosedWindows);
           reportWindowState();
           maxStateBytes = cache.estimateBytes() + budget.getUnreportedWindowBytes();
         }
@@ -484,7 +484,7 @@ public final class ShardEngine implements StageEngine {
   /** {@code maySplitWindows} must be false if a sliced task may refer to a window. */
   private void evictState(boolean maySplitWindows) {
     if (maySplitWindows) {
-      cache.splitOversizedRanges();
+      cache.coalesceWindows(); cache.splitOversizedRanges();
     }
     cache.evictExcess();
     measureWindowState();

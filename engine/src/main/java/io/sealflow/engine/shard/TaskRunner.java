@@ -168,7 +168,7 @@ final class TaskRunner {
     return component instanceof Component.Join join
         && join.interval() != null
         && !task.inputs()
-            .get(operator.getTables().reversed().indexOf(table))
+            .get(table.name().contains(component.getInputs().getFirst().name()) ? 1 : 0)
             .progressTerms()
             .isEmpty();
   }

@@ -56,7 +56,7 @@ final class GroupIndex {
     }
     Queue<Runnable> slices = new ArrayDeque<>();
     for (PartitionTable table : tables) {
-      for (Batch window : table.getFirstWindows(Integer.MAX_VALUE)) {
+      for (Batch window : table.listWindows()) {
         slices.addAll(table.planVisit(window, (_, keys) -> insertGroups(keys.get())));
       }
     }

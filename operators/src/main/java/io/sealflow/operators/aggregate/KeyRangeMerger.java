@@ -90,7 +90,7 @@ final class KeyRangeMerger {
 
     /** Visits the partitions of {@code table}, of which each is in {@code windowCount} windows. */
     private void planScan(PartitionTable table, int windowCount, BiConsumer<Slots, Batch> visitor) {
-      for (Batch values : table.getFirstWindows(Integer.MAX_VALUE)) {
+      for (Batch values : table.listWindows()) {
         long number = values.getColumn(0).values()[0];
         if (number >= minWindow && number - windowCount + 1 < advance.getMaxEnd()) {
           scan.addAll(

@@ -66,7 +66,7 @@ final class PaneMerger {
     StateLayout layout = new StateLayout();
     aggregates = AggregateState.createMergeTarget(list, layout);
     paneCountWord = layout.addWord("pane count");
-    totals = new PartitionTable(keySchema.fields(), new int[0], layout);
+    totals = inheritedWindows.createScratchTable(keySchema.fields(), layout);
   }
 
   PartitionTable getPaneTable() {

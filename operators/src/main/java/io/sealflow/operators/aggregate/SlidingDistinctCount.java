@@ -24,10 +24,10 @@ import java.util.stream.IntStream;
 final class SlidingDistinctCount {
   /** A count for each key. A key whose count is 0 has no partition. */
   private record Counts(PartitionTable table, int word) {
-    static Counts create(List<Field> keyFields) {
+    static Counts create(PartitionTable owner, List<Field> keyFields) {
       StateLayout layout = new StateLayout();
       int word = layout.addWord("count");
-      return new Counts(new PartitionTable(keyFields, new int[0], layout), word);
+      return new Counts(owner.createScratchTable(keyFields, layout), word);
     }
 
     /**
@@ -74,8 +74,8 @@ final class SlidingDistinctCount {
     groupAndValueColumns =
         IntStream.range(0, fields.size()).filter(column -> column != numberColumn).toArray();
     paneCountsByValue =
-        Counts.create(Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
-    valueCountsByGroup = Counts.create(fields.subList(0, numberColumn));
+        Counts.create(paneValues.getTable(), Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
+    valueCountsByGroup = Counts.create(paneValues.getTable(), fields.subList(0, numberColumn));
   }
 
   DistinctFilter getPaneValues() {

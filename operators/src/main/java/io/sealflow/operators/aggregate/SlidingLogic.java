@@ -266,7 +266,7 @@ final class SlidingLogic implements OperatorLogic {
    */
   private SlicedIo expandPanes(PartitionTable paneTable, BiConsumer<Slots, Batch> target) {
     return SlicedIo.forEach(
-            paneTable.getFirstWindows(Integer.MAX_VALUE),
+            paneTable.listWindows(),
             pane ->
                 SlicedIo.forEach(
                     paneTable.planVisit(

@@ -1,5 +1,9 @@
 package io.sealflow.operators.collection;
 
+import io.sealflow.protocol.batch.BatchSizes;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import java.util.List;
 import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -16,10 +20,10 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages below the roots of one slot's collections. Each page is a partition of a table, so it
- * is cached, checkpointed, resharded and closed like any other state.
+ * Numbered pages of state that belongs to the partitions of another table. Each page is a partition itself, so it
+ * is evicted, checkpointed, resharded and closed like any other state. A stored page must not change.
  */
-public final class PageTable {
+public final class PageTable<T> {
   public static final Codec<byte[]> PAGE_CODEC =
       new Codec<>() {
         @Override
@@ -36,48 +40,64 @@ public final class PageTable {
         }
       };
 
-  private final PartitionTable table;
-  private final int pageObject;
+  
 
-  /** Tables close in the order of their creation, so the table with the roots must exist. */
-  public PageTable(OperatorContext context, String slotName) {
-    StateLayout layout = new StateLayout();
-    pageObject = layout.addObject("page", PAGE_CODEC);
-    table =
-        context.createTable(
-            "pages of " + slotName, layout, null, Field.of("$page", FieldType.INT64));
+private static final int ACCESSES_PER_EVICTION = 16;
+
+private final PartitionTable table;
+  private final int pageObject; private long accessCount;
+
+  /**
+ * Creates the table, which closes after those that exist already.
+ *
+ * @param extraKeyFields those of the other table's key that follow the gate
+ * @param addPageObject adds the page to a layout, and returns its index
+ */
+public PageTable(OperatorContext context, String name, List<Field> extraKeyFields, ToIntFunction<StateLayout> addPageObject) {
+  StateLayout layout = new StateLayout();
+  pageObject = addPageObject.applyAsInt(layout);
+  List<Field> fields = Stream.concat(extraKeyFields.stream(), Stream.of(Field.of("$page", FieldType.INT64))).toList();
+  table = context.createTable("pages of " + name, layout, null, fields, false);
+}
+
+/** Returns {@code row} of {@code keys} as the {@code key} of the other methods. */
+public static Batch copyKey(Rows keys, int row) {
+  return BatchSizes.trimDictionaries(keys.slice(row, row + 1).toBatch());
+}
+
+@SuppressWarnings("unchecked") // Only writePage stores pages.
+public T readPage(Batch key, long number) {
+  limitMemory();
+  Object page = table.find(appendNumber(key, number)).getObject(0, pageObject);
+  if (page == null) {
+    throw new IllegalStateException("page " + number + " of a partition is missing");
   }
+  return (T) page;
+}
 
-  /** Returns an existing page of the partition whose gate values are the one row of {@code key}. */
-  public byte[] readPage(Batch key, long number) {
-    if (table.find(appendNumber(key, number)).getObject(0, pageObject) instanceof byte[] page) {
-      return page;
-    }
-    throw new IllegalStateException("page " + number + " of a collection is missing");
+/** Deletes the page, if it exists, for a null {@code page}. */
+public void writePage(Batch key, long number, @Nullable T page) {
+  limitMemory();
+  Slots slots = table.findOrInsert(appendNumber(key, number));
+  if (page == null) {
+    slots.removePartition(0);
+  } else {
+    slots.setObject(0, pageObject, page);
   }
+}
 
-  /** Deletes the page, if it exists, for a null {@code page}. */
-  public void writePage(Batch key, long number, byte @Nullable [] page) {
-    Slots slots = table.findOrInsert(appendNumber(key, number));
-    if (page == null) {
-      slots.removePartition(0);
-    } else {
-      slots.setObject(0, pageObject, page);
-    }
+public void clear() {
+  table.clear();
+}
+
+/** One record can use all pages of its key, so the engine's eviction between calls is not enough. */
+private void limitMemory() {
+  if (++accessCount % ACCESSES_PER_EVICTION == 0) {
+    table.evictExcess();
   }
+}
 
-  /** Deletes all pages below {@code parent}. */
-  public void deleteDescendants(Batch key, byte[] parent) {
-    TreePage page = new TreePage(parent);
-    for (int index = 0; page.getLevel() > 0 && index < page.getEntryCount(); index++) {
-      if (page.getLevel() > 1) {
-        deleteDescendants(key, readPage(key, page.getChildNumber(index)));
-      }
-      writePage(key, page.getChildNumber(index), null);
-    }
-  }
-
-  private static Batch appendNumber(Batch key, long number) {
+private static Batch appendNumber(Batch key, long number) {
     return Rows.of(key)
         .appendColumn(() -> Column.of(FieldType.INT64, new long[] {number}))
         .toBatch();

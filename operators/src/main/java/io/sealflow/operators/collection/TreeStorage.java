@@ -1,5 +1,6 @@
 package io.sealflow.operators.collection;
 
+import io.sealflow.protocol.batch.Batch;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the pages and the counters of one collection. No page is changed after it is stored. */
@@ -15,7 +16,18 @@ public interface TreeStorage {
     FIRST_POSITION
   }
 
-  byte @Nullable [] readPage(long number);
+  /** Deletes all pages below {@code parent} from {@code table}. */
+static void deleteDescendants(PageTable<byte[]> table, Batch key, byte[] parent) {
+    TreePage page = new TreePage(parent);
+    for (int index = 0; page.getLevel() > 0 && index < page.getEntryCount(); index++) {
+      if (page.getLevel() > 1) {
+        deleteDescendants(table, key, table.readPage(key, page.getChildNumber(index)));
+      }
+      table.writePage(key, page.getChildNumber(index), null);
+    }
+}
+
+byte @Nullable [] readPage(long number);
 
   /** Deletes the page if {@code page} is null. */
   void writePage(long number, byte @Nullable [] page);

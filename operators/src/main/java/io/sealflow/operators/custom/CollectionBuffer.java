@@ -1,5 +1,7 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.operators.keyed.OperatorContext;
+import java.util.List;
 import io.sealflow.operators.collection.PageTable;
 import io.sealflow.operators.collection.TreeStorage;
 import io.sealflow.protocol.batch.Batch;
@@ -21,7 +23,7 @@ final class CollectionBuffer implements TreeStorage {
   record Declaration(String name, int rootObject, int firstCounterWord) {}
 
   private final Declaration declaration;
-  private final PageTable table;
+  private final PageTable<byte[]> table;
   private final StateView state;
   private final Invocation invocation;
 
@@ -49,14 +51,18 @@ final class CollectionBuffer implements TreeStorage {
   private @Nullable Throwable readFailure;
 
   CollectionBuffer(
-      Declaration declaration, PageTable table, StateView state, Invocation invocation) {
+      Declaration declaration, PageTable<byte[]> table, StateView state, Invocation invocation) {
     this.declaration = declaration;
     this.table = table;
     this.state = state;
     this.invocation = invocation;
   }
 
-  @Override
+  static PageTable<byte[]> createPageTable(OperatorContext context, Declaration declaration) {
+ return new PageTable<>(context, declaration.name, List.of(), layout -> layout.addObject("page", PageTable.PAGE_CODEC));
+}
+
+@Override
   public byte @Nullable [] readPage(long number) {
     if (number == ROOT) {
       return (byte[]) state.getStoredObject(declaration.rootObject);
@@ -139,7 +145,7 @@ final class CollectionBuffer implements TreeStorage {
       throw error;
     }
     if (isCommitted && isCleared && committedRoot != null) {
-      table.deleteDescendants(getKey(), committedRoot);
+      TreeStorage.deleteDescendants(table, getKey(), committedRoot);
     }
     if (isCommitted && !writtenPages.isEmpty()) {
       writtenPages.forEach((number, page) -> table.writePage(getKey(), number, page));
@@ -161,9 +167,7 @@ final class CollectionBuffer implements TreeStorage {
 
   private Batch getKey() {
     if (key == null) {
-      key =
-          BatchSizes.trimDictionaries(
-              invocation.key.getRows().slice(invocation.row, invocation.row + 1).toBatch());
+      key = PageTable.copyKey(invocation.key.getRows(), invocation.row);
     }
     return key;
   }

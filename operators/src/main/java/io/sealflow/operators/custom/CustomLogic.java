@@ -1,5 +1,6 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.operators.state.TimedKeyQueue;
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.ComponentPath;
@@ -54,7 +55,7 @@ final class CustomLogic implements OperatorLogic {
   private final TimeState time;
   private final @Nullable ObjectBackup objectBackup;
   private final @Nullable StateDigest digest;
-  private final List<PageTable> pageTables;
+  private final List<PageTable<byte[]>> pageTables;
   private final StateView state;
   private final PartitionTable table;
   private final boolean isBorrower;
@@ -116,10 +117,10 @@ final class CustomLogic implements OperatorLogic {
     isBorrower = sharedTable != null && sharedTable.hasTable();
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
     pageTables =
-        binding.collections.stream().map(each -> new PageTable(context, each.name())).toList();
+        binding.collections.stream().map(each -> CollectionBuffer.createPageTable(context, each)).toList();
     state = new StateView(binding, hasState, time, pageTables);
     sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0 && pageTables.isEmpty());
-    sweep = new TableSweep(table);
+    sweep = new TableSweep(table); time.createQueue(table);
     enableKeyMerge(policy);
   }
 
@@ -192,7 +193,7 @@ final class CustomLogic implements OperatorLogic {
   @Override
   public boolean advanceTime(long timeMillis) {
     for (int count = 0; count < TIMERS_PER_SLICE; count++) {
-      TimeState.Entry entry = time.pollEntry(timeMillis);
+      TimedKeyQueue.Entry entry = time.pollEntry(timeMillis);
       if (entry == null) {
         return continueSweep(timeMillis);
       }
@@ -201,7 +202,7 @@ final class CustomLogic implements OperatorLogic {
     return false;
   }
 
-  private void processQueueEntry(TimeState.Entry entry, boolean isEndOfStream) {
+  private void processQueueEntry(TimedKeyQueue.Entry entry, boolean isEndOfStream) {
     Slots slots = table.find(entry.key());
     state.bindSlots(slots);
     state.bindRow(0, true);

@@ -76,7 +76,7 @@ final class StateView implements State {
       ComponentBinding binding,
       StateLayout.Flag hasState,
       TimeState time,
-      List<PageTable> pageTables) {
+      List<PageTable<byte[]>> pageTables) {
     invocation = binding.invocation;
     collections = new CollectionBuffer[pageTables.size()];
     Arrays.setAll(

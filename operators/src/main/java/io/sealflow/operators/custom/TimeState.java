@@ -1,5 +1,7 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.TimedKeyQueue;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.row.Rows;
@@ -31,17 +33,14 @@ final class TimeState {
   private final int chainWord;
 
   private final @Nullable AccessTime lastRecord;
-  private final PriorityQueue<Entry> queue =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Entry::timeMillis)
-              .thenComparing(Entry::key, CanonicalOrder::compareFirstRows));
+  private TimedKeyQueue queue;
   private long sweptMillis = Long.MIN_VALUE;
   private boolean isSweepResumed;
 
-  /** The partition {@code key} may have a timer at {@code timeMillis}. */
-  record Entry(long timeMillis, Batch key) {}
+  
 
-  TimeState(ComponentBinding binding, int maxChainLength) {
+  @SuppressWarnings("NullAway.Init") // The table needs the fields that this adds, so createQueue follows.
+TimeState(ComponentBinding binding, int maxChainLength) {
     this.maxChainLength = maxChainLength;
     timeToLiveMillis = binding.getTimeToLiveMillis();
     timerWord = binding.hasTimers() ? binding.layout.addWord("timer") : -1;
@@ -58,7 +57,9 @@ final class TimeState {
     return timeMillis ^ Long.MAX_VALUE;
   }
 
-  boolean isEnabled() {
+  void createQueue(PartitionTable table) { queue = new TimedKeyQueue(table); }
+
+boolean isEnabled() {
     return timerWord >= 0 || lastRecord != null;
   }
 
@@ -137,10 +138,7 @@ final class TimeState {
     long timer = getTimer(state);
     if (timer != Long.MAX_VALUE && timer < encodeTime(state.getWord(queuedWord))) {
       state.putWord(queuedWord, encodeTime(timer));
-      // The entry outlives the arrays and the dictionaries of the chunk.
-      queue.add(
-          new Entry(
-              timer, BatchSizes.trimDictionaries(keys.toBatch().gather(new int[] {row}, 0, 1))));
+      queue.addEntry(timer, keys.toBatch(), row);
     }
   }
 
@@ -149,7 +147,7 @@ final class TimeState {
    * caller then enqueues the timer of each partition again.
    */
   boolean clearObsoleteQueue(long partitionCount) {
-    boolean isObsolete = queue.size() > 2 * partitionCount + MAX_SPARE_ENTRY_COUNT;
+    boolean isObsolete = queue.getEntryCount() > 2 * partitionCount + MAX_SPARE_ENTRY_COUNT;
     if (isObsolete) {
       queue.clear();
     }
@@ -162,12 +160,12 @@ final class TimeState {
     }
   }
 
-  boolean isCurrent(Entry entry, StateView state) {
+  boolean isCurrent(TimedKeyQueue.Entry entry, StateView state) {
     return encodeTime(state.getWord(queuedWord)) == entry.timeMillis();
   }
 
   /** Removes and returns the earliest entry if it is before {@code timeMillis}. */
-  @Nullable Entry pollEntry(long timeMillis) {
-    return !queue.isEmpty() && queue.element().timeMillis() < timeMillis ? queue.remove() : null;
+  TimedKeyQueue.@Nullable Entry pollEntry(long timeMillis) {
+    return queue.pollEntry(timeMillis);
   }
 }

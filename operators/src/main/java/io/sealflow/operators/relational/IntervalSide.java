@@ -1,5 +1,6 @@
 package io.sealflow.operators.relational;
 
+import java.util.function.Supplier;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -50,7 +51,7 @@ final class IntervalSide {
   private static final long MIN_WINDOW_MILLIS = 5000;
 
   /** The slots of each probed key are those from its value of {@code starts} to before the next. */
-  record Candidates(Slots slots, int[] starts) {}
+  record Candidates(Slots slots, Rows keys, int[] starts) {}
 
   private final long intervalMillis;
   private final long bucketMillis;
@@ -92,14 +93,14 @@ final class IntervalSide {
                             : field)
                 .toList());
     StateLayout layout = new StateLayout();
-    rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields));
+    List<Field> bucket = List.of(Field.of("$bucket", FieldType.INT64));
+rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields), () -> new RowPages(context, layout, name, fields, bucket));
     layout.setMerger(rows::mergeRows);
     table =
         context.createTable(
             name + " rows",
             layout,
-            null,
-            List.of(Field.of("$bucket", FieldType.INT64)),
+            null, bucket,
             bucketMillis >= MIN_WINDOW_MILLIS);
     sweep = new TableSweep(table);
   }
@@ -120,7 +121,8 @@ final class IntervalSide {
     for (int row = 0; row < stored.rowCount(); row++) {
       buckets[row] = Math.floorDiv(times.getMillis(row), bucketMillis);
     }
-    rows.appendRows(table.findOrInsert(appendBuckets(keys, buckets)), stored);
+    Batch bucketKeys = appendBuckets(keys, buckets);
+rows.appendRows(table.findOrInsert(bucketKeys), Rows.of(bucketKeys), stored);
     rowCount += stored.rowCount();
     unsweptRowCount += stored.rowCount();
   }
@@ -147,7 +149,8 @@ final class IntervalSide {
       }
     }
     starts[keyCount] = count;
-    return new Candidates(table.find(appendBuckets(keys.select(keyRows, count), buckets)), starts);
+    Batch bucketKeys = appendBuckets(keys.select(keyRows, count), buckets);
+return new Candidates(table.find(bucketKeys), Rows.of(bucketKeys), starts);
   }
 
   /** Returns the time of the row in each slot that has one. */
@@ -188,24 +191,27 @@ final class IntervalSide {
                 || window.columns().getLast().values()[0] <= lastBucket,
         (slots, keys) -> {
           long[] keyTimes = isUniform ? null : times.getTimes(keys.get());
-          removeRowsBelow(
-              slots,
-              row -> addSaturated(keyTimes == null ? minMillis : keyTimes[row], offsetMillis));
+          removeRowsBelow(slots, keys, row -> addSaturated(keyTimes == null ? minMillis : keyTimes[row], offsetMillis));
         });
   }
 
   /** An expired row in a slot stays as long as the slot does. */
-  private void removeRowsBelow(Slots slots, IntToLongFunction minTimes) {
+  private void removeRowsBelow(Slots slots, Supplier<Batch> keySupplier, IntToLongFunction minTimes) {
+RowPages pages = rows.getPages(); Rows keys = null;
     long[] inlineTimes = readInlineTimes(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       long minTime = Timestamps.fromMillisSaturated(timeType, minTimes.applyAsLong(row));
-      RowList list = rows.findList(slots, row);
+      if (pages.hasPages(slots, row)) {
+  keys = keys == null ? Rows.of(keySupplier.get()) : keys;
+  pages.removePages(slots, keys, row, page -> countIfExpired(page, minTime));
+}
+RowList list = rows.findList(slots, row);
       if (list != null) {
         rowCount -= list.size();
         rows.removeRowsBelow(slots, row, list, timeIndex, minTime);
         rowCount += list.size();
       }
-      if (inlineTimes[row] < minTime && (list == null || list.size() == 0)) {
+      if (inlineTimes[row] < minTime && (list == null || list.size() == 0) && !pages.hasPages(slots, row)) {
         slots.removePartition(row);
         rowCount--;
       }
@@ -213,7 +219,14 @@ final class IntervalSide {
     rowCount = Math.max(0, rowCount);
   }
 
-  void clear() {
+  /** Returns whether all rows of {@code page} precede {@code minTime}, and if so counts them as removed. */
+private boolean countIfExpired(RowList page, long minTime) {
+  boolean isExpired = IntStream.range(0, page.size()).allMatch(index -> page.getLong(index, timeIndex) < minTime);
+  rowCount -= isExpired ? page.size() : 0;
+  return isExpired;
+}
+
+void clear() { rows.getPages().clear();
     table.clear();
   }
 

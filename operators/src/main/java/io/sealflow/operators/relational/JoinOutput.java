@@ -1,5 +1,7 @@
 package io.sealflow.operators.relational;
 
+import io.sealflow.operators.state.RowList;
+import org.jspecify.annotations.Nullable;
 import io.sealflow.api.Field;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.operators.expression.Bitmaps;
@@ -38,6 +40,9 @@ final class JoinOutput {
   private final int[] slotRows = new int[Slots.CHUNK_ROW_COUNT];
   private final int[] positions = new int[Slots.CHUNK_ROW_COUNT];
   private int count;
+
+/** What the positions refer to, if not the lists in the slots. */
+private @Nullable RowList page;
 
   /**
    * Creates the output of {@code input}. The rows of {@code otherSide} start with its {@code
@@ -101,7 +106,16 @@ final class JoinOutput {
     }
   }
 
-  /** Emits the added pairs. Call it before {@code rows} or {@code slots} change. */
+  /** Runs {@code addMatches}, whose positions refer to {@code matchedPage}, and emits its pairs. */
+void addPageMatches(Rows rows, Slots slots, RowList matchedPage, Runnable addMatches) {
+  flush(rows, slots);
+  page = matchedPage;
+  addMatches.run();
+  flush(rows, slots);
+  page = null;
+}
+
+/** Emits the added pairs. Call it before {@code rows} or {@code slots} change. */
   void flush(Rows rows, Slots slots) {
     if (count == 0) {
       return;
@@ -114,7 +128,7 @@ final class JoinOutput {
     columns.addAll(
         input == LEFT ? columns.size() : 0,
         otherSide
-            .readRows(slots.select(Arrays.copyOf(slotRows, rowCount)), keys, positions)
+            .readRows(slots.select(Arrays.copyOf(slotRows, rowCount)), keys, positions, page)
             .subList(0, otherColumnCount));
     context.emitRows(0, new Batch(rowCount, columns), keys);
   }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.relational;
 
+import java.util.function.Supplier;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a join stores for one input. Most keys have one row, which is in the slot. Later
- * rows of a key follow in a list.
+ * rows of a key follow in {@link RowPages}, and the last ones in a list.
  */
 final class JoinSide {
   /** Stands for the row in the slot, where other rows have their index in the list. */
@@ -35,13 +36,13 @@ final class JoinSide {
 
   private final int[] inlineColumns;
   private final int listObject;
-  private final InlineRow inlineRow;
+  private final InlineRow inlineRow; private final RowPages pages;
   private final StateLayout.Flag hasInlineRow;
   private final StateLayout.Flag mayHaveList;
   private final int[] inlinedRows = new int[Slots.CHUNK_ROW_COUNT];
 
   /** Creates a side whose {@link RowList} with {@code fields} is {@code listObject}. */
-  JoinSide(StateLayout layout, String name, List<Field> fields, Schema key, int listObject) {
+  JoinSide(StateLayout layout, String name, List<Field> fields, Schema key, int listObject, Supplier<RowPages> pageFactory) {
     this.fields = fields;
     this.listObject = listObject;
     keyIndexes = fields.stream().mapToInt(field -> findKeyIndex(key, field)).toArray();
@@ -50,8 +51,9 @@ final class JoinSide {
     hasInlineRow = layout.addFlag(InlineRow.PREFIX + name);
     mayHaveList = layout.addFlagSetIfMissing(InlineRow.PREFIX + name + " overflow");
     inlineRow =
-        new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList());
-  }
+        new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList()); pages = pageFactory.get(); }
+
+RowPages getPages() { return pages; }
 
   /** Returns -1 unless {@code key} holds {@code field} with its whole precision. */
   private static int findKeyIndex(Schema key, Field field) {
@@ -59,12 +61,18 @@ final class JoinSide {
     return index >= 0 && key.getField(index).type() == field.type() ? index : -1;
   }
 
-  void appendRows(Slots slots, Batch rows) {
+  /** {@code keys} has the key of each of {@code slots}. */
+void appendRows(Slots slots, Rows keys, Batch rows) {
     int inlinedCount = 0;
     for (int row = 0; row < rows.rowCount(); row++) {
       long[] words = slots.getWords(row);
       int offset = slots.getOffset(row);
-      if (hasInlineRow.isSet(words, offset) || findList(slots, row) != null) {
+      RowList list = findList(slots, row);
+if (list != null && RowPages.isFull(list)) {
+  slots.setObject(row, listObject, null);
+  pages.appendPage(slots, keys, row, list);
+}
+if (hasInlineRow.isSet(words, offset) || list != null) {
         appendToList(slots, rows, row);
       } else {
         hasInlineRow.setIfClear(words, offset);
@@ -84,7 +92,7 @@ final class JoinSide {
     RowList list = findList(source, 0);
     int end = list == null ? 0 : list.size();
     for (int position = hasInlineRow(source, 0) ? INLINE : 0; position < end; position++) {
-      appendRows(target, new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
+      appendRows(target, Rows.of(targetKey), new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
     }
   }
 
@@ -152,7 +160,10 @@ final class JoinSide {
   }
 
   /** Returns for each of {@code slots} the stored row that {@code positions} names. */
-  List<Column> readRows(Slots slots, Rows keys, int[] positions) {
+  List<Column> readRows(Slots slots, Rows keys, int[] positions) { return readRows(slots, keys, positions, null); }
+
+/** If {@code page} is not null, the positions refer to it instead of the lists. */
+List<Column> readRows(Slots slots, Rows keys, int[] positions, @Nullable RowList page) {
     int rowCount = slots.getCount();
     boolean[] isMissing = null;
     @Nullable RowList[] lists = null;
@@ -162,7 +173,7 @@ final class JoinSide {
         isMissing[row] = true;
       } else if (positions[row] != INLINE) {
         lists = lists == null ? new RowList[rowCount] : lists;
-        lists[row] = findList(slots, row);
+        lists[row] = page == null ? findList(slots, row) : page;
       }
     }
     List<Column> columns = new ArrayList<>();

@@ -38,7 +38,8 @@ public final class FileRestorer {
     DECODED
   }
 
-  private static final int COUNTED_KEYS_PER_SLICE = 1 << 15;
+  /** Each key can add a window, and a table starts to coalesce only between slices. */
+private static final int COUNTED_KEYS_PER_SLICE = 1 << 12;
 
   private final TableFiles files;
   private final Disk directory;
@@ -123,9 +124,7 @@ public final class FileRestorer {
   }
 
   private void addPartitions(byte[] prefix, long partitionCount) {
-    WindowTable window = table.getWindow(target.keyCodec.decodeWindow(prefix), 0, true);
-    window.storedCount += partitionCount;
-    table.countUncached(window, partitionCount);
+    target.addPartitions(target.keyCodec.decodeWindow(prefix), partitionCount);
   }
 
   private SlicedIo convertFiles() {

@@ -268,7 +268,7 @@ public final class PartitionCloser {
   /** Returns the keys that include all matches, or null if a scan must find the matches. */
   private @Nullable Batch findProbedKeys(WindowTable window) {
     Batch keys = isKeyedByGate() ? selector.getCandidateKeys() : null;
-    return keys != null && PartitionTable.isProbeCheaper(window, keys) ? keys : null;
+    return keys != null && table.isProbeCheaper(window, keys) ? keys : null;
   }
 
   private int[] findCandidates(WindowTable window, long excludedFlags) {

@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import java.util.ArrayList;
 import io.sealflow.api.Field;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
@@ -39,10 +40,14 @@ public final class PartitionTable {
   /** A probe for one key costs about as much as a visit of this many partitions. */
   private static final int VISITS_PER_PROBE = 2;
 
-  private final WindowIndex windows;
+  /** The caches that derive from this table, which a {@link StateCache} takes together with it. */
+private final List<NamedTable> scratchTables = new ArrayList<>();
+
+private WindowIndex windows;
+private StateLayout layout;
   private final List<Field> fields;
   private final int[] windowColumns;
-  private final int[] keyColumns;
+  private int[] keyColumns;
   private final List<Field> windowFields;
   private SlotStore store;
   private SlotFinder finder;
@@ -76,25 +81,38 @@ public final class PartitionTable {
   }
 
   /** If {@code coalescesWindows}, the key in each slot starts with the window fields. */
-  public PartitionTable(
+  @SuppressWarnings("NullAway.Init") // applyLayout initializes the rest.
+public PartitionTable(
       List<Field> fields, int[] windowColumns, boolean coalescesWindows, StateLayout layout) {
     this.fields = fields;
     this.windowColumns = windowColumns;
-    windows = new WindowIndex(coalescesWindows);
-    keyColumns =
-        IntStream.concat(Arrays.stream(windowColumns), IntStream.range(0, fields.size()))
-            .distinct()
-            .skip(coalescesWindows ? 0 : windowColumns.length)
-            .toArray();
     windowFields = Arrays.stream(windowColumns).mapToObj(fields::get).toList();
-    applyLayout(layout);
-  }
+this.layout = layout;
+resetWindows(coalescesWindows);
+}
+
+/** Replaces the index and the slots by empty ones. */
+private void resetWindows(boolean coalescesWindows) {
+windows = new WindowIndex(coalescesWindows);
+keyColumns = IntStream.concat(Arrays.stream(windowColumns), IntStream.range(0, fields.size())).distinct().skip(coalescesWindows ? 0 : windowColumns.length).toArray();
+applyLayout(layout);
+}
+
+/** Returns a table without windows that is evicted like this one, but is neither closed nor checkpointed. */
+public PartitionTable createScratchTable(List<Field> keyFields, StateLayout scratchLayout) {
+  scratchTables.add(new NamedTable("scratch", new PartitionTable(keyFields, new int[0], scratchLayout), scratchLayout));
+  return scratchTables.getLast().table();
+}
+
+List<NamedTable> getScratchTables() {
+  return scratchTables;
+}
 
   /**
    * Makes room in the slots for all fields of {@code layout} and of those that it shares them with.
    * The table must be empty.
    */
-  public void applyLayout(StateLayout layout) {
+  public void applyLayout(StateLayout layout) { this.layout = layout;
     store =
         new SlotStore(
             SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout),
@@ -157,14 +175,16 @@ public final class PartitionTable {
    * none.
    */
   public @Nullable Batch findWindowFrom(Batch values) {
-    return windows.findWindowFrom(values);
+    WindowTable window = new RangeSplitter(this, windows).isolateWindowFrom(values);
+return window == null ? null : window.windowValues;
   }
 
   /**
    * Returns slices of a few milliseconds each, which together visit the partitions of one window.
    */
   public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
-    WindowTable window = windows.findTable(windowValues);
+    new RangeSplitter(this, windows).isolateWindowFrom(windowValues);
+WindowTable window = windows.findTable(windowValues);
     if (window == null) {
       return List.of();
     }
@@ -205,8 +225,8 @@ public final class PartitionTable {
         });
   }
 
-  static boolean isProbeCheaper(WindowTable window, Batch keys) {
-    return keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
+  /** {@code keys} lack the window fields, which a probe of coalesced windows would need. */
+boolean isProbeCheaper(WindowTable window, Batch keys) { return !isCoalescing() &&  keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
   }
 
   /** Loads {@code keys}, and returns their distinct slots that have no {@code excludedFlags}. */
@@ -361,7 +381,13 @@ public final class PartitionTable {
         .toList();
   }
 
-  /** Returns the fields of a key, those of the window included. */
+  /** Returns the fields of each window as one row, in canonical order. That ends any sharing of hash tables. */
+public List<Batch> listWindows() {
+  new RangeSplitter(this, windows).isolateAllWindows();
+  return windows.getTables().stream().map(window -> window.windowValues).toList();
+}
+
+/** Returns the fields of a key, those of the window included. */
   public List<Field> getFields() {
     return fields;
   }
@@ -425,7 +451,28 @@ public final class PartitionTable {
     new RangeSplitter(this, windows).splitOversizedRanges();
   }
 
-  public void clear() {
+  /**
+ * Starts to coalesce once the fixed cost of the windows exceeds {@code maxBytes}. The slots then have
+ * another format, so all partitions move to disk. The precondition is that of {@link #splitOversizedRanges}.
+ */
+void limitWindowBytes(long maxBytes) {
+  StoredPartitions stored = getStoredPartitions();
+  if (isCoalescing() || isPinned
+      || windows.getTableCount() <= Math.max(MAX_UNTHROTTLED_WINDOW_COUNT, maxBytes / WINDOW_BYTES)
+      || windows.getTables().stream().anyMatch(window -> window.pinCount > 0)
+      || !stored.cache.hasDiskSpace(store.estimateBytes())) {
+    return;
+  }
+  List<WindowTable> separateWindows = getWindows();
+  stored.writeWindows(separateWindows);
+  separateWindows.forEach(this::freeWindow);
+  retainedBytes = 0;
+  resetWindows(true);
+  stored.attachSlots();
+  separateWindows.forEach(window -> stored.addPartitions(window.windowValues, window.storedCount));
+}
+
+public void clear() {
     getWindows().forEach(this::removeWindow);
   }
 

@@ -1,5 +1,8 @@
 package io.sealflow.operators.state;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -27,16 +30,38 @@ final class RangeSplitter {
     for (WindowTable source = windows.pollOversizedTable();
         source != null;
         source = windows.pollOversizedTable()) {
-      if (source.getPartitionCount() == 0) {
-        table.removeWindow(source);
-        continue;
-      }
-      List<WindowTable> parts = splitRange(source);
-      // The parts take over the entries on disk.
-      table.freeWindow(source);
-      parts.forEach(windows::addTable);
+      replaceByParts(source); } }
+
+/** Returns a table with only the first window from {@code values} on, or null if there is none. */
+@Nullable WindowTable isolateWindowFrom(Batch values) {
+  WindowTable found = windows.findTableFrom(values);
+  while (found != null && !found.getRange().isSingleWindow()) {
+    replaceByParts(found);
+    found = windows.findTableFrom(values);
+  }
+  return found;
+}
+
+void isolateAllWindows() {
+  for (Queue<WindowTable> remaining = new ArrayDeque<>(windows.getTables()); !remaining.isEmpty(); ) {
+    WindowTable next = remaining.remove();
+    if (!next.getRange().isSingleWindow()) {
+      remaining.addAll(replaceByParts(next));
     }
   }
+}
+
+private List<WindowTable> replaceByParts(WindowTable source) {
+  if (source.getPartitionCount() == 0) {
+    table.removeWindow(source);
+    return List.of();
+  }
+  List<WindowTable> parts = splitRange(source);
+  // The parts take over the entries on disk.
+  table.freeWindow(source);
+  parts.forEach(windows::addTable);
+  return parts;
+}
 
   /** Returns tables with copies of the partitions of {@code source}, which does not change. */
   private List<WindowTable> splitRange(WindowTable source) {

@@ -94,7 +94,7 @@ public final class RowList {
     return size;
   }
 
-  long estimateBytes() {
+  public long estimateBytes() {
     int cellBytes = Long.BYTES + (strings == null ? 0 : Integer.BYTES) + (nulls == null ? 0 : 1);
     return HEADER_BYTES + (long) cellBytes * values.length + stringBytes;
   }

@@ -27,7 +27,7 @@ final class StoredPartitions {
   final StateCache cache;
   final ShardKey shardKey;
   final KeyCodec keyCodec;
-  final SlotCodec slotCodec;
+  SlotCodec slotCodec;
   final SortedStore entries;
 
   /** The mean heap of the recently evicted partitions. */
@@ -41,27 +41,49 @@ final class StoredPartitions {
    */
   long maxFirstWord = Long.MIN_VALUE;
 
-  private final CacheFlags flags;
+  private CacheFlags flags;
   private final int[] hashColumns;
   private final WireWriter key = new WireWriter();
 
   /** Is empty between the calls to {@link StateCache}. */
   private WriteBatch pendingWrites = new WriteBatch();
 
-  StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
+  @SuppressWarnings("NullAway.Init") // attachSlots initializes the rest.
+StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
     this.sharers = sharers;
     this.shardKey = shardKey;
     this.cache = cache;
     table = sharers.getFirst().table();
-    flags = table.getStore().flags;
+    
     List<String> fieldNames = table.getFields().stream().map(Field::name).toList();
     hashColumns = shardKey.fields().stream().mapToInt(fieldNames::indexOf).toArray();
     keyCodec =
         new KeyCodec(
             table.getFields().stream().map(Field::type).toList(), table.getWindowColumns());
-    slotCodec = new SlotCodec(sharers);
-    entries = cache.openStore(keyCodec.getHashOffset());
+    
+    entries = cache.openStore(keyCodec.getHashOffset()); attachSlots(); }
+
+/** Makes the table's new, empty slots the cache. */
+void attachSlots() {
+  flags = table.getStore().flags;
+  slotCodec = new SlotCodec(sharers);
+  table.getStore().stored = this;
+}
+
+/** Counts {@code partitionCount} partitions that the window {@code windowValues} has only on disk. */
+void addPartitions(Batch windowValues, long partitionCount) {
+  if (partitionCount > 0) {
+  WindowTable window = table.getWindow(windowValues, 0, true);
+  window.storedCount += partitionCount;
+  table.countUncached(window, partitionCount);
   }
+}
+
+/** Makes all slots of {@code windows} clean. */
+void writeWindows(List<WindowTable> windows) {
+  windows.forEach(window -> writeSlots(window, window.getLiveSlots(0)));
+  flushWrites();
+}
 
   /**
    * Reads the stored versions of {@code keys} together.

@@ -57,10 +57,15 @@ final class WindowIndex {
     return tables.size();
   }
 
-  /** Returns the first window from {@code values} on. The index must not be coalescing. */
-  @Nullable Batch findWindowFrom(Batch values) {
-    return tables.ceilingKey(values);
+  /** Returns the first table whose range does not end before {@code values}. */
+@Nullable WindowTable findTableFrom(Batch values) {
+  for (WindowTable table : findNeighbors(values)) {
+    if (CanonicalOrder.compareFirstRows(table.getRange().last(), values) >= 0) {
+      return table;
+    }
   }
+  return null;
+}
 
   @Nullable WindowTable findTable(Batch values) {
     if (!isCoalescing) {

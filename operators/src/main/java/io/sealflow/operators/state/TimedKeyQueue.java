@@ -1,0 +1,119 @@
+package io.sealflow.operators.state;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.store.SortedStore;
+import io.sealflow.store.StoreCursor;
+import io.sealflow.store.WriteBatch;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keys of a table by a time, and then in canonical order. The newest entries are in a heap, and the
+ * others in a temporary store, if the table belongs to a {@link StateCache}. Equal entries may be
+ * merged. The queue is in no snapshot.
+ */
+public final class TimedKeyQueue {
+  /** The heap of an entry apart from its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 24;
+
+  /** {@code key} has one row. */
+  public record Entry(long timeMillis, Batch key) {}
+
+  private final PartitionTable table;
+  private final KeyCodec keyCodec;
+  private final WireWriter writer = new WireWriter();
+  private final PriorityQueue<byte[]> heap = new PriorityQueue<>(Arrays::compareUnsigned);
+  private long heapBytes;
+  private long entryCount;
+
+  /** Null while all entries are in the heap. */
+  private @Nullable Overflow overflow;
+
+  /** {@code cursor} is at the first entry of {@code store} that has not been polled. */
+  private record Overflow(SortedStore store, StoreCursor cursor) {}
+
+  public TimedKeyQueue(PartitionTable table) {
+    this.table = table;
+    keyCodec = new KeyCodec(table.getFields().stream().map(Field::type).toList(), new int[0]);
+  }
+
+  /** Returns at least the number of entries; merged ones may count repeatedly. */
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public void addEntry(long timeMillis, Batch keys, int row) {
+    keyCodec.encodeKey(keys, row, 0, writer);
+    byte[] entry = ByteBuffer.allocate(Long.BYTES + writer.size()).putLong(timeMillis ^ Long.MIN_VALUE).put(writer.getBuffer(), 0, writer.size()).array();
+    heap.add(entry);
+    heapBytes += ENTRY_OVERHEAD_BYTES + entry.length;
+    entryCount++;
+    StoredPartitions stored = table.getStore().stored;
+    if (stored != null && heapBytes > stored.cache.getBatchBytes() && stored.cache.hasDiskSpace(heapBytes)) {
+      flushHeap(stored.cache);
+    }
+  }
+
+  /** Removes and returns the first entry if it is before {@code timeMillis}. */
+  public @Nullable Entry pollEntry(long timeMillis) {
+    Overflow source = overflow != null && (heap.isEmpty() || Arrays.compareUnsigned(overflow.cursor.getKey(), heap.element()) < 0) ? overflow : null;
+    byte[] first = source == null ? heap.peek() : source.cursor.getKey();
+    if (first == null || readTime(first) >= timeMillis) {
+      return null;
+    }
+    Entry entry = new Entry(readTime(first), keyCodec.decodeKeys(List.of(Arrays.copyOfRange(first, Long.BYTES, first.length))));
+    if (source == null) {
+      heapBytes -= ENTRY_OVERHEAD_BYTES + heap.remove().length;
+    } else if (!source.cursor.moveNext()) {
+      closeOverflow();
+    }
+    entryCount--;
+    return entry;
+  }
+
+  public void clear() {
+    heap.clear();
+    heapBytes = 0;
+    entryCount = 0;
+    closeOverflow();
+  }
+
+  private static long readTime(byte[] entry) {
+    return ByteBuffer.wrap(entry).getLong() ^ Long.MIN_VALUE;
+  }
+
+  private void flushHeap(StateCache cache) {
+    SortedStore store = overflow == null ? cache.openStore(0) : overflow.store;
+    if (overflow != null) {
+      store.deleteRange(new byte[0], overflow.cursor.getKey());
+    }
+    WriteBatch batch = new WriteBatch();
+    WireWriter emptyValue = new WireWriter();
+    while (!heap.isEmpty()) {
+      byte[] entry = heap.remove();
+      if (!Arrays.equals(entry, heap.peek())) {
+        writer.reset();
+        writer.writeRaw(entry, 0, entry.length);
+        batch.putValue(writer, emptyValue);
+      }
+    }
+    heapBytes = 0;
+    store.writeBatch(batch);
+    overflow = new Overflow(store, store.scanPrefix(new byte[0]));
+    overflow.cursor.moveNext();
+  }
+
+  private void closeOverflow() {
+    if (overflow != null) {
+      table.getStoredPartitions().cache.closeStore(overflow.store);
+      overflow = null;
+    }
+  }
+}
