@@ -2,7 +2,6 @@ package io.sealflow.engine;
 
 import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.engine.shard.ShardEngine;
-import io.sealflow.engine.shard.WindowSortingEngine;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
 import io.sealflow.plan.Plan;
@@ -66,8 +65,7 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
 
     @Override
     public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
-      return new WindowSortingEngine(
-          new ShardEngine(plan, stage, shard, context, olderSnapshots), plan, stage, context);
+      return new ShardEngine(plan, stage, shard, context, olderSnapshots);
     }
   }
 

@@ -65,18 +65,29 @@ public class BoundedStateTest {
     List<List<String>> outputs = new ArrayList<>();
     for (long limitBytes : List.of(LIMIT_BYTES, Long.MAX_VALUE)) {
       PipelineFixture fixture = new PipelineFixture(text, Map.of("shards", "1"), limitBytes);
-      appendEvents(fixture, "events", windowCount, index -> LongStream.of(60 * MINUTE * index, index % 3, index));
+      appendEvents(
+          fixture,
+          "events",
+          windowCount,
+          index -> LongStream.of(60 * MINUTE * index, index % 3, index));
       fixture.pipeline.seal("events", SealMap.ofAllKeys(20 * MINUTE * windowCount));
       fixture.replace(text, 2, "results");
       fixture.pipeline.finish();
       assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
       outputs.add(fixture.drainAndRead("results").stream().map(Object::toString).sorted().toList());
     }
-    assertThat(outputs.getFirst()).hasSizeGreaterThanOrEqualTo(windowCount).isEqualTo(outputs.getLast());
+    assertThat(outputs.getFirst())
+        .hasSizeGreaterThanOrEqualTo(windowCount)
+        .isEqualTo(outputs.getLast());
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"kind: inner, on: [key]", "kind: left, on: [key, hour]", "kind: inner, on: [key], interval: {time: time, from: -1h, to: 1h}"})
+  @ValueSource(
+      strings = {
+        "kind: inner, on: [key]",
+        "kind: left, on: [key, hour]",
+        "kind: inner, on: [key], interval: {time: time, from: -1h, to: 1h}"
+      })
   void oneKeyOfAJoinExceedsThePool(String definition) throws IOException {
     String text =
         """
@@ -94,7 +105,11 @@ public class BoundedStateTest {
     fixture.pipeline.finish();
 
     assertThat(fixture.pipeline.findDivergentOutputs()).isEmpty();
-    assertThat(fixture.drainAndRead("results").stream().mapToLong(row -> (Long) row.getLast()).sorted().toArray())
+    assertThat(
+            fixture.drainAndRead("results").stream()
+                .mapToLong(row -> (Long) row.getLast())
+                .sorted()
+                .toArray())
         .isEqualTo(LongStream.range(0, rowCount).toArray());
     assertThat(fixture.pipeline.getSpillFileCount()).isZero();
   }
@@ -121,7 +136,8 @@ public class BoundedStateTest {
           expected.add(PipelineFixture.createRow(timers[key], key));
         }
       }
-      appendEvents(fixture, "events", keyCount, key -> LongStream.of(recordTime, key, timers[(int) key]));
+      appendEvents(
+          fixture, "events", keyCount, key -> LongStream.of(recordTime, key, timers[(int) key]));
       fixture.pipeline.seal("events", SealMap.ofAllKeys(time + 1000));
     }
     fixture.pipeline.finish();
@@ -131,10 +147,12 @@ public class BoundedStateTest {
     assertThat(fixture.drainAndRead("alarms.out")).isEqualTo(expected);
   }
 
-  private static void appendEvents(PipelineFixture fixture, String source, int eventCount, LongFunction<LongStream> event) {
+  private static void appendEvents(
+      PipelineFixture fixture, String source, int eventCount, LongFunction<LongStream> event) {
     MemoryPool pool = fixture.pipeline.getMemoryBudget().getStatePool();
     for (long from = 0; from < eventCount; from += ROWS_PER_ENTRY) {
-      fixture.append(source, LongStream.range(from, from + ROWS_PER_ENTRY).flatMap(event).toArray());
+      fixture.append(
+          source, LongStream.range(from, from + ROWS_PER_ENTRY).flatMap(event).toArray());
       fixture.pipeline.drain();
       assertThat(pool.getReservedBytes() / 2).isLessThan(pool.getCapacityBytes());
     }

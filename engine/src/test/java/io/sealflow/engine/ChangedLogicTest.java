@@ -66,7 +66,7 @@ class ChangedLogicTest {
     }
   }
 
-  /** Without a memory limit the rows are in lanes; with one byte they are postponed and spilled. */
+  /** Without a memory limit the rows are in lanes; with one byte they are folded and evicted. */
   @ParameterizedTest
   @ValueSource(longs = {1, Long.MAX_VALUE})
   void parameterAppliesOnlyToLaterRecords(long memoryLimitBytes) throws IOException {

@@ -30,7 +30,7 @@ class WindowStateLimitTest {
   private static final int SECOND_COUNT = 100;
 
   @Test
-  void foldWithoutStepsSpillsInsteadOfOpeningWindows() throws IOException {
+  void foldWithoutStepsEvictsItsWindows() throws IOException {
     String text =
         """
         components:
@@ -49,7 +49,7 @@ class WindowStateLimitTest {
     }
     assertThat(fixture.pipeline.getSpillFileCount()).isPositive();
     for (long second = 1; second <= SECOND_COUNT / 2; second++) {
-      assertThat(fixture.pipeline.getWindowStateBytes()).isLessThan(LIMIT_BYTES);
+      assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
       fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second));
       fixture.pipeline.drain();
     }

@@ -42,12 +42,12 @@ import org.jspecify.annotations.Nullable;
 final class ReleasedTables {
   private static final int OPERATOR_VERSION = 2;
 
-/** These snapshots list tables by position, and have none with such a name. */
-private static final List<String> LATER_TABLE_PREFIXES = List.of("pages of ", "panes of ");
-
+  /** These snapshots list tables by position, and have none with such a name. */
+  private static final List<String> LATER_TABLE_PREFIXES = List.of("pages of ", "panes of ");
 
   /** Parts of the names of the fields that were added later. */
-  private static final List<String> ADDED_FIELDS = List.of("$pages of ", "$unbounded", InlineRow.PREFIX);
+  private static final List<String> ADDED_FIELDS =
+      List.of("$pages of ", "$unbounded", InlineRow.PREFIX);
 
   private final OlderSnapshots.Target target;
   private final DataInput input;
@@ -93,7 +93,11 @@ private static final List<String> LATER_TABLE_PREFIXES = List.of("pages of ", "p
               + OPERATOR_VERSION);
     }
     List<List<NamedTable>> tables =
-        new ArrayList<>(target.getTables(task).stream().filter(named -> LATER_TABLE_PREFIXES.stream().noneMatch(named.name()::startsWith)).map(List::of).toList());
+        new ArrayList<>(
+            target.getTables(task).stream()
+                .filter(named -> LATER_TABLE_PREFIXES.stream().noneMatch(named.name()::startsWith))
+                .map(List::of)
+                .toList());
     int sharingTask = findSharingTask(target, task);
     if (sharingTask >= 0) {
       tables.add(List.of(target.getTables(sharingTask).getLast(), tables.removeLast().getFirst()));

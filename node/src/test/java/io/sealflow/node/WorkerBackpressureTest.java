@@ -153,7 +153,7 @@ class WorkerBackpressureTest {
   }
 
   @Test
-  void partialResultsThatAreSortedByWindowCountOnce() {
+  void partialResultsOfEvictedWindowsCountOnce() {
     isCombining = true;
     startCluster(
         1L << 30,

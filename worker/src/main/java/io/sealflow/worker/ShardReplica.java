@@ -492,7 +492,7 @@ final class ShardReplica
 
   @Override
   public Settlement settleState(List<String> components) {
-    return engine.settleState(Set.copyOf(components), memoryBudget::isWindowStateExhausted);
+    return engine.settleState(Set.copyOf(components));
   }
 
   @Override

@@ -234,12 +234,7 @@ final class ShardReport {
     if (state instanceof Stopped stopped) {
       return stopped.alarm();
     }
-    if (state instanceof Running running && running.checkpointer().isOutOfMemory()) {
-      return context.getDescription()
-          + " cannot pass its open windows to changed logic: they exceed the memory of node "
-          + context.node().node().name()
-          + ". Seal them before the replacement, or raise the setting memory and restart the workers";
-    }
+
     if (heapWaitTickCount >= DISK_ALARM_TICKS) {
       return getHeapAlarm();
     }

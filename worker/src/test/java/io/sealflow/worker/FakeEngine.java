@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -107,8 +106,8 @@ final class FakeEngine implements StageEngine {
   }
 
   @Override
-  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
-    return () -> Settlement.Status.SETTLED;
+  public Settlement settleState(Set<String> components) {
+    return () -> true;
   }
 
   @Override

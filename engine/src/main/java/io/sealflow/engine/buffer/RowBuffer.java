@@ -252,18 +252,6 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     return chunks.isEmpty() && spilledRuns.isEmpty();
   }
 
-  /** Removes the open rows of any one chunk or block, after {@link #isEmpty} has returned false. */
-  public Batch removeBatch() {
-    if (chunks.isEmpty()) {
-      SpilledRun run = spilledRuns.getFirst();
-      Batch block = run.readBlock(directory, run.blocks().removeFirst());
-      return Batches.select(block, Batches.findRows(region.findClosed(block), false));
-    }
-    Chunk chunk = chunks.removeFirst();
-    addMemory(-chunk.byteCount());
-    return chunk.open().batch().slice(chunk.open().from(), chunk.open().to());
-  }
-
   /** Keeps enough arrays for one step at a steady rate, and none if the input has stopped. */
   private void recycleBatches() {
     long unusedBytes = pool.getFreeBytes();

@@ -108,9 +108,9 @@ final class LocalReplica {
     if (pendingRestart != null) {
       finishRestart(pendingRestart, false);
     }
-    Settlement settlement = engine.settleState(settledComponents, _ -> false);
+    Settlement settlement = engine.settleState(settledComponents);
     for (boolean isComplete = false; !isComplete; ) {
-      isComplete = settlement.proceed() == Settlement.Status.SETTLED;
+      isComplete = settlement.proceed();
     }
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     engine.writeSnapshot(new DataOutputStream(snapshot)).complete();

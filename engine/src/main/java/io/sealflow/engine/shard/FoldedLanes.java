@@ -58,7 +58,7 @@ final class FoldedLanes implements AutoCloseable {
     lanes = LaneKey.createBuffer(members, columns.getLayout(), budget);
     conditions =
         members.stream()
-            .filter(member -> member.runner().findPostponedFold(member.input()) != null)
+            .filter(member -> member.runner().foldsIntoWindows(member.input()))
             .map(
                 member ->
                     ClosingCondition.of(

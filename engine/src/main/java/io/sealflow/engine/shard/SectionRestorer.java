@@ -196,14 +196,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     }
     for (TaskRunner runner : runners) {
       for (Task.Input input : runner.getTask().inputs()) {
-        PostponedFold postponed = runner.findPostponedFold(input);
-        if (postponed != null
-            && origin.isOwnShard()
-            && hasEqualFormat(section, postponed.describe())) {
-          postponed.getBuffer().adoptRuns(runs);
-          return readRows(
-              List.of(), null, blocks, List.of((rows, _) -> postponed.getBuffer().add(rows)));
-        }
+
         // The state of a task that no longer sorts keeps the rows that a speculation has applied.
         if (!input.handling().isBuffered() && !section.isApplied()) {
           Member member = new Member(runner, input);

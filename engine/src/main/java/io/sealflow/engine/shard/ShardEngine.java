@@ -43,7 +43,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -245,7 +244,7 @@ public final class ShardEngine implements StageEngine {
     // Output that is released by prefix does not wait for the close of a large window.
     addAction(outputs::flush);
     inputs.getFoldedLanes().forEach(lanes -> addRowPhase(() -> lanes.applyRows(sources)));
-    getPostponedFolds().forEach(fold -> addRowPhase(() -> fold.release(sources)));
+
     addAction(() -> runners.forEach(TaskRunner::releaseDeferredRecords));
     getHeldOutputs().forEach(held -> phases.add(() -> held.release(sources)));
     runners.forEach(runner -> phases.add(runner::finishPartitions));
@@ -352,18 +351,10 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
-  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
+  public Settlement settleState(Set<String> components) {
     callbackQueue.enableQueueing();
     callbackQueue.applyAllRows();
-    return new ShardSettlement(
-        runners,
-        inputs,
-        callbackQueue,
-        components,
-        () -> {
-          reportWindowState();
-          return isMemoryFull.test(reportedStateBytes);
-        });
+    return new ShardSettlement(runners, inputs, callbackQueue, components, this::reportWindowState);
   }
 
   @Override
@@ -393,7 +384,8 @@ public final class ShardEngine implements StageEngine {
       @Override
       public boolean proceed() throws IOException {
         if (!isDetachable()) {
-          cache.coalesceWindows(); runners.forEach(TaskRunner::retainClosedWindows);
+          cache.coalesceWindows();
+          runners.forEach(TaskRunner::retainClosedWindows);
           reportWindowState();
           maxStateBytes = cache.estimateBytes() + budget.getUnreportedWindowBytes();
         }
@@ -484,7 +476,8 @@ public final class ShardEngine implements StageEngine {
   /** {@code maySplitWindows} must be false if a sliced task may refer to a window. */
   private void evictState(boolean maySplitWindows) {
     if (maySplitWindows) {
-      cache.coalesceWindows(); cache.splitOversizedRanges();
+      cache.coalesceWindows();
+      cache.splitOversizedRanges();
     }
     cache.evictExcess();
     measureWindowState();
@@ -506,10 +499,6 @@ public final class ShardEngine implements StageEngine {
     reportedStateBytes = byteCount;
   }
 
-  private Stream<PostponedFold> getPostponedFolds() {
-    return runners.stream().flatMap(runner -> runner.getPostponedFolds().stream());
-  }
-
   private Stream<HeldOutputBuffer> getHeldOutputs() {
     return runners.stream().flatMap(runner -> runner.getHeldOutputs().stream());
   }
@@ -517,7 +506,6 @@ public final class ShardEngine implements StageEngine {
   private Stream<RowBuffer> getBuffers() {
     return Stream.of(
             inputs.getBufferedInputs().stream().map(BufferedInput::getBuffer),
-            getPostponedFolds().map(PostponedFold::getBuffer),
             getHeldOutputs().map(HeldOutputBuffer::getBuffer),
             runners.stream()
                 .flatMap(runner -> runner.findHeldErrors().stream())

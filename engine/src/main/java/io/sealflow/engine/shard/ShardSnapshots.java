@@ -76,8 +76,7 @@ final class ShardSnapshots {
       sections.add(input::getAppliedContents);
     }
     inputs.getFoldedLanes().forEach(lanes -> sections.add(lanes::getContents));
-    runners.forEach(
-        runner -> runner.getPostponedFolds().forEach(fold -> sections.add(fold::getContents)));
+
     runners.forEach(
         runner -> runner.getHeldOutputs().forEach(held -> sections.add(held::getContents)));
     runners.forEach(

@@ -9,7 +9,6 @@ import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
-import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
@@ -71,7 +70,7 @@ final class TaskRunner {
   private final StatefulOperator operator;
   private final @Nullable HeldErrors heldErrors;
   private final Sharing sharing;
-  private final Map<Integer, PostponedFold> postponedFolds = new TreeMap<>();
+
   private final Map<Integer, DeferredRecords> deferredRecords = new TreeMap<>();
 
   /** The tables whose state steps close by time, without those of another task. */
@@ -149,7 +148,7 @@ final class TaskRunner {
                 .filter(this::isClosedByTime)
                 .map(NamedTable::table)
                 .toList();
-    addPostponedFolds(context);
+
     addDeferredRecords(context.callbackPolicy().filter());
   }
 
@@ -219,26 +218,11 @@ final class TaskRunner {
     }
   }
 
-  /**
-   * The owner of a shared table gets its rows through the speculation, which cannot postpone them.
-   */
-  private void addPostponedFolds(StageEngine.Context context) {
-    for (Task.Input input : task.inputs()) {
-      SlidingWindow sliding = component.sliding();
-      if (input.handling() == Task.Handling.FOLD && sliding != null) {
-        postponedFolds.put(
-            input.index(),
-            PostponedFold.ofPanes(new Member(this, input), sliding, sources, context));
-      } else if (input.handling() == Task.Handling.FOLD && sharing.table == null) {
-        findWindowField(input)
-            .ifPresent(
-                field ->
-                    postponedFolds.put(
-                        input.index(),
-                        PostponedFold.ofWindows(
-                            new Member(this, input), windowFields, field, sources, context)));
-      }
-    }
+  /** The owner of a shared table gets its rows through the speculation instead. */
+  boolean foldsIntoWindows(Task.Input input) {
+    return input.handling() == Task.Handling.FOLD
+        && (component.sliding() != null
+            || (sharing.table == null && findWindowField(input).isPresent()));
   }
 
   /** Returns the first window field whose close {@code input} awaits. */
@@ -319,12 +303,7 @@ final class TaskRunner {
     if (deleter != null && !input.handling().isBuffered()) {
       deleter.requireOpen(rows.project(gateColumns.get(input.index())).toBatch());
     }
-    PostponedFold postponed = postponedFolds.get(input.index());
-    applyRows(input, postponed == null ? rows : postponed.admitRows(rows));
-  }
 
-  /** As {@link #process}, without a check or a delay. */
-  void applyRows(Task.Input input, Rows rows) {
     if (operator instanceof CustomOperator) {
       callbackQueue.submitRows(rows, part -> applyPart(input, part));
     } else {
@@ -375,14 +354,6 @@ final class TaskRunner {
   void releaseDeferredRecords() {
     deferredRecords.forEach(
         (input, deferred) -> deferred.releaseRows(sources, rows -> operator.process(input, rows)));
-  }
-
-  Collection<PostponedFold> getPostponedFolds() {
-    return postponedFolds.values();
-  }
-
-  @Nullable PostponedFold findPostponedFold(Task.Input input) {
-    return postponedFolds.get(input.index());
   }
 
   long getWindowStateBytes() {
@@ -479,7 +450,6 @@ final class TaskRunner {
         .forEach(closer -> closer.advance(processed));
     heldOutputs.values().forEach(held -> held.restoreRegion(processed));
     inputProgress.forEach(progress -> progress.restore(operator, processed));
-    postponedFolds.values().forEach(fold -> fold.restoreRegion(processed));
   }
 
   List<SnapshotFormat.InputTime> getInputTimes() {

@@ -35,9 +35,4 @@ final class VersionedEngine extends ForwardingEngine {
     }
     engine.beginStep(new SealStep(step.number(), advances));
   }
-
-  @Override
-  public boolean postponeRows(int feed, Batch rows) {
-    return engine.postponeRows(feed - version.feeds().start(), rows);
-  }
 }

@@ -74,7 +74,9 @@ final class SlidingDistinctCount {
     groupAndValueColumns =
         IntStream.range(0, fields.size()).filter(column -> column != numberColumn).toArray();
     paneCountsByValue =
-        Counts.create(paneValues.getTable(), Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
+        Counts.create(
+            paneValues.getTable(),
+            Arrays.stream(groupAndValueColumns).mapToObj(fields::get).toList());
     valueCountsByGroup = Counts.create(paneValues.getTable(), fields.subList(0, numberColumn));
   }
 

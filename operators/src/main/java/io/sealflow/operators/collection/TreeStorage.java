@@ -17,7 +17,7 @@ public interface TreeStorage {
   }
 
   /** Deletes all pages below {@code parent} from {@code table}. */
-static void deleteDescendants(PageTable<byte[]> table, Batch key, byte[] parent) {
+  static void deleteDescendants(PageTable<byte[]> table, Batch key, byte[] parent) {
     TreePage page = new TreePage(parent);
     for (int index = 0; page.getLevel() > 0 && index < page.getEntryCount(); index++) {
       if (page.getLevel() > 1) {
@@ -25,9 +25,9 @@ static void deleteDescendants(PageTable<byte[]> table, Batch key, byte[] parent)
       }
       table.writePage(key, page.getChildNumber(index), null);
     }
-}
+  }
 
-byte @Nullable [] readPage(long number);
+  byte @Nullable [] readPage(long number);
 
   /** Deletes the page if {@code page} is null. */
   void writePage(long number, byte @Nullable [] page);

@@ -1,12 +1,11 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.operators.keyed.OperatorContext;
-import java.util.List;
 import io.sealflow.operators.collection.PageTable;
 import io.sealflow.operators.collection.TreeStorage;
+import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchSizes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,14 @@ final class CollectionBuffer implements TreeStorage {
   }
 
   static PageTable<byte[]> createPageTable(OperatorContext context, Declaration declaration) {
- return new PageTable<>(context, declaration.name, List.of(), layout -> layout.addObject("page", PageTable.PAGE_CODEC));
-}
+    return new PageTable<>(
+        context,
+        declaration.name,
+        List.of(),
+        layout -> layout.addObject("page", PageTable.PAGE_CODEC));
+  }
 
-@Override
+  @Override
   public byte @Nullable [] readPage(long number) {
     if (number == ROOT) {
       return (byte[]) state.getStoredObject(declaration.rootObject);

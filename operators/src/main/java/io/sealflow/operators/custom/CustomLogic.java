@@ -1,6 +1,5 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.operators.state.TimedKeyQueue;
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.ComponentPath;
@@ -23,6 +22,7 @@ import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
+import io.sealflow.operators.state.TimedKeyQueue;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
@@ -117,10 +117,13 @@ final class CustomLogic implements OperatorLogic {
     isBorrower = sharedTable != null && sharedTable.hasTable();
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
     pageTables =
-        binding.collections.stream().map(each -> CollectionBuffer.createPageTable(context, each)).toList();
+        binding.collections.stream()
+            .map(each -> CollectionBuffer.createPageTable(context, each))
+            .toList();
     state = new StateView(binding, hasState, time, pageTables);
     sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0 && pageTables.isEmpty());
-    sweep = new TableSweep(table); time.createQueue(table);
+    sweep = new TableSweep(table);
+    time.createQueue(table);
     enableKeyMerge(policy);
   }
 

@@ -1,14 +1,9 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.model.TimerRules;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.TimedKeyQueue;
-import io.sealflow.model.TimerRules;
-import io.sealflow.operators.expression.CanonicalOrder;
-import io.sealflow.operators.row.Rows;
-import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchSizes;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +32,9 @@ final class TimeState {
   private long sweptMillis = Long.MIN_VALUE;
   private boolean isSweepResumed;
 
-  
-
-  @SuppressWarnings("NullAway.Init") // The table needs the fields that this adds, so createQueue follows.
-TimeState(ComponentBinding binding, int maxChainLength) {
+  @SuppressWarnings(
+      "NullAway.Init") // The table needs the fields that this adds, so createQueue follows.
+  TimeState(ComponentBinding binding, int maxChainLength) {
     this.maxChainLength = maxChainLength;
     timeToLiveMillis = binding.getTimeToLiveMillis();
     timerWord = binding.hasTimers() ? binding.layout.addWord("timer") : -1;
@@ -57,9 +51,11 @@ TimeState(ComponentBinding binding, int maxChainLength) {
     return timeMillis ^ Long.MAX_VALUE;
   }
 
-  void createQueue(PartitionTable table) { queue = new TimedKeyQueue(table); }
+  void createQueue(PartitionTable table) {
+    queue = new TimedKeyQueue(table);
+  }
 
-boolean isEnabled() {
+  boolean isEnabled() {
     return timerWord >= 0 || lastRecord != null;
   }
 

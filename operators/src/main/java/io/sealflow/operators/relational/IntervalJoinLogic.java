@@ -100,7 +100,7 @@ final class IntervalJoinLogic implements OperatorLogic {
     private final Column times;
     private final Slots slots;
     private final Rows slotKeys;
-private final int[] starts;
+    private final int[] starts;
     private final long[] inlineTimes;
 
     Probe(int input, Rows rows) {
@@ -113,7 +113,8 @@ private final int[] starts;
           other.findCandidates(
               context.getGate().getKeys(input, rows), times, getLeastDistance(input));
       slots = candidates.slots();
-      slotKeys = candidates.keys(); starts = candidates.starts();
+      slotKeys = candidates.keys();
+      starts = candidates.starts();
       inlineTimes = other.readInlineTimes(slots);
     }
 
@@ -136,32 +137,43 @@ private final int[] starts;
       for (int slot = starts[row]; slot < starts[row + 1] && !times.isNull(row); slot++) {
         if (slots.isPresent(slot)) {
           isMatched |= addIfMatching(row, slot, JoinSide.INLINE, inlineTimes[slot]);
-          if (other.getRows().getPages().hasPages(slots, slot) && !(isMatched && kind == JoinKind.ANTI)) {
- isMatched |= addPageMatches(row, slot);
-}
-RowList list = other.getRows().findList(slots, slot);
-if (list != null && !(isMatched && kind == JoinKind.ANTI)) {
- isMatched |= addListMatches(row, slot, list);
-}
-}}
-return isMatched; }
+          if (other.getRows().getPages().hasPages(slots, slot)
+              && !(isMatched && kind == JoinKind.ANTI)) {
+            isMatched |= addPageMatches(row, slot);
+          }
+          RowList list = other.getRows().findList(slots, slot);
+          if (list != null && !(isMatched && kind == JoinKind.ANTI)) {
+            isMatched |= addListMatches(row, slot, list);
+          }
+        }
+      }
+      return isMatched;
+    }
 
-private boolean addListMatches(int row, int slot, RowList list) {
-  boolean isMatched = false;
-  for (int index = 0; index < list.size() && !(isMatched && kind == JoinKind.ANTI); index++) {
-    isMatched |= addIfMatching(row, slot, index, other.getTime(list, index));
-  }
-  return isMatched;
-}
+    private boolean addListMatches(int row, int slot, RowList list) {
+      boolean isMatched = false;
+      for (int index = 0; index < list.size() && !(isMatched && kind == JoinKind.ANTI); index++) {
+        isMatched |= addIfMatching(row, slot, index, other.getTime(list, index));
+      }
+      return isMatched;
+    }
 
-private boolean addPageMatches(int row, int slot) {
-  boolean[] isMatched = {false};
-  other.getRows().getPages().visitPages(slots, slotKeys, slot, page -> {
-    output.addPageMatches(rows, slots, page, () -> isMatched[0] |= addListMatches(row, slot, page));
-    return !(isMatched[0] && kind == JoinKind.ANTI);
-  });
-  return isMatched[0];
-}
+    private boolean addPageMatches(int row, int slot) {
+      boolean[] isMatched = {false};
+      other
+          .getRows()
+          .getPages()
+          .visitPages(
+              slots,
+              slotKeys,
+              slot,
+              page -> {
+                output.addPageMatches(
+                    rows, slots, page, () -> isMatched[0] |= addListMatches(row, slot, page));
+                return !(isMatched[0] && kind == JoinKind.ANTI);
+              });
+      return isMatched[0];
+    }
 
     private boolean addIfMatching(int row, int slot, int position, long storedTime) {
       long time = toComparedType(times.type(), times.values()[row]);

@@ -1,6 +1,5 @@
 package io.sealflow.operators.relational;
 
-import java.util.function.Supplier;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -94,14 +94,18 @@ final class IntervalSide {
                 .toList());
     StateLayout layout = new StateLayout();
     List<Field> bucket = List.of(Field.of("$bucket", FieldType.INT64));
-rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows", fields), () -> new RowPages(context, layout, name, fields, bucket));
+    rows =
+        new JoinSide(
+            layout,
+            name,
+            fields,
+            key,
+            layout.addRowList(name + " rows", fields),
+            () -> new RowPages(context, layout, name, fields, bucket));
     layout.setMerger(rows::mergeRows);
     table =
         context.createTable(
-            name + " rows",
-            layout,
-            null, bucket,
-            bucketMillis >= MIN_WINDOW_MILLIS);
+            name + " rows", layout, null, bucket, bucketMillis >= MIN_WINDOW_MILLIS);
     sweep = new TableSweep(table);
   }
 
@@ -122,7 +126,7 @@ rows = new JoinSide(layout, name, fields, key, layout.addRowList(name + " rows",
       buckets[row] = Math.floorDiv(times.getMillis(row), bucketMillis);
     }
     Batch bucketKeys = appendBuckets(keys, buckets);
-rows.appendRows(table.findOrInsert(bucketKeys), Rows.of(bucketKeys), stored);
+    rows.appendRows(table.findOrInsert(bucketKeys), Rows.of(bucketKeys), stored);
     rowCount += stored.rowCount();
     unsweptRowCount += stored.rowCount();
   }
@@ -150,7 +154,7 @@ rows.appendRows(table.findOrInsert(bucketKeys), Rows.of(bucketKeys), stored);
     }
     starts[keyCount] = count;
     Batch bucketKeys = appendBuckets(keys.select(keyRows, count), buckets);
-return new Candidates(table.find(bucketKeys), Rows.of(bucketKeys), starts);
+    return new Candidates(table.find(bucketKeys), Rows.of(bucketKeys), starts);
   }
 
   /** Returns the time of the row in each slot that has one. */
@@ -191,27 +195,34 @@ return new Candidates(table.find(bucketKeys), Rows.of(bucketKeys), starts);
                 || window.columns().getLast().values()[0] <= lastBucket,
         (slots, keys) -> {
           long[] keyTimes = isUniform ? null : times.getTimes(keys.get());
-          removeRowsBelow(slots, keys, row -> addSaturated(keyTimes == null ? minMillis : keyTimes[row], offsetMillis));
+          removeRowsBelow(
+              slots,
+              keys,
+              row -> addSaturated(keyTimes == null ? minMillis : keyTimes[row], offsetMillis));
         });
   }
 
   /** An expired row in a slot stays as long as the slot does. */
-  private void removeRowsBelow(Slots slots, Supplier<Batch> keySupplier, IntToLongFunction minTimes) {
-RowPages pages = rows.getPages(); Rows keys = null;
+  private void removeRowsBelow(
+      Slots slots, Supplier<Batch> keySupplier, IntToLongFunction minTimes) {
+    RowPages pages = rows.getPages();
+    Rows keys = null;
     long[] inlineTimes = readInlineTimes(slots);
     for (int row = 0; row < slots.getCount(); row++) {
       long minTime = Timestamps.fromMillisSaturated(timeType, minTimes.applyAsLong(row));
       if (pages.hasPages(slots, row)) {
-  keys = keys == null ? Rows.of(keySupplier.get()) : keys;
-  pages.removePages(slots, keys, row, page -> countIfExpired(page, minTime));
-}
-RowList list = rows.findList(slots, row);
+        keys = keys == null ? Rows.of(keySupplier.get()) : keys;
+        pages.removePages(slots, keys, row, page -> countIfExpired(page, minTime));
+      }
+      RowList list = rows.findList(slots, row);
       if (list != null) {
         rowCount -= list.size();
         rows.removeRowsBelow(slots, row, list, timeIndex, minTime);
         rowCount += list.size();
       }
-      if (inlineTimes[row] < minTime && (list == null || list.size() == 0) && !pages.hasPages(slots, row)) {
+      if (inlineTimes[row] < minTime
+          && (list == null || list.size() == 0)
+          && !pages.hasPages(slots, row)) {
         slots.removePartition(row);
         rowCount--;
       }
@@ -219,14 +230,19 @@ RowList list = rows.findList(slots, row);
     rowCount = Math.max(0, rowCount);
   }
 
-  /** Returns whether all rows of {@code page} precede {@code minTime}, and if so counts them as removed. */
-private boolean countIfExpired(RowList page, long minTime) {
-  boolean isExpired = IntStream.range(0, page.size()).allMatch(index -> page.getLong(index, timeIndex) < minTime);
-  rowCount -= isExpired ? page.size() : 0;
-  return isExpired;
-}
+  /**
+   * Returns whether all rows of {@code page} precede {@code minTime}, and if so counts them as
+   * removed.
+   */
+  private boolean countIfExpired(RowList page, long minTime) {
+    boolean isExpired =
+        IntStream.range(0, page.size()).allMatch(index -> page.getLong(index, timeIndex) < minTime);
+    rowCount -= isExpired ? page.size() : 0;
+    return isExpired;
+  }
 
-void clear() { rows.getPages().clear();
+  void clear() {
+    rows.getPages().clear();
     table.clear();
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.operators.relational;
 
-import java.util.stream.IntStream;
 import static io.sealflow.operators.relational.JoinOutput.LEFT;
 import static io.sealflow.operators.relational.JoinOutput.RIGHT;
 
@@ -30,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,10 +64,24 @@ public final class JoinLogic implements OperatorLogic {
       int leftList = layout.addRowList("left rows", getOutputFields(LEFT));
       int rightList = layout.addRowList("right rows", getOutputFields(RIGHT));
       if (kind == JoinKind.INNER) {
-        sides[LEFT] = new JoinSide(layout, "left", getOutputFields(LEFT), key, leftList, () -> new RowPages(context, layout, "left", getOutputFields(LEFT), List.of()));
+        sides[LEFT] =
+            new JoinSide(
+                layout,
+                "left",
+                getOutputFields(LEFT),
+                key,
+                leftList,
+                () -> new RowPages(context, layout, "left", getOutputFields(LEFT), List.of()));
         outputs[RIGHT] = new JoinOutput(context, outputColumns, RIGHT, sides[LEFT]);
       }
-      sides[RIGHT] = new JoinSide(layout, "right", getOutputFields(RIGHT), key, rightList, () -> new RowPages(context, layout, "right", getOutputFields(RIGHT), List.of()));
+      sides[RIGHT] =
+          new JoinSide(
+              layout,
+              "right",
+              getOutputFields(RIGHT),
+              key,
+              rightList,
+              () -> new RowPages(context, layout, "right", getOutputFields(RIGHT), List.of()));
       outputs[LEFT] = new JoinOutput(context, outputColumns, LEFT, sides[RIGHT]);
     }
     List<SortKey> orderBy = context.getOptions().orderBy();
@@ -161,12 +175,13 @@ public final class JoinLogic implements OperatorLogic {
       return () -> true;
     }
     sides[1 - input].getPages().clear();
-return new TableSweep(table)
+    return new TableSweep(table)
         .advance(
             1,
             slots -> {
               for (int row = 0; row < slots.getCount(); row++) {
-                sides[1 - input].removeList(slots, row); sides[1 - input].getPages().forgetPages(slots, row);
+                sides[1 - input].removeList(slots, row);
+                sides[1 - input].getPages().forgetPages(slots, row);
                 if (!sides[input].hasInlineRow(slots, row)
                     && sides[input].findList(slots, row) == null) {
                   slots.removePartition(row);
@@ -176,14 +191,26 @@ return new TableSweep(table)
   }
 
   private void addPageMatches(int input, Rows rows, Slots slots, int row) {
-  JoinOutput output = outputs[input];
-  sides[1 - input].getPages().visitPages(slots, context.getGate().getKeys(input, rows), row, page -> {
-    output.addPageMatches(rows, slots, page, () -> IntStream.range(0, page.size()).forEach(index -> output.addMatch(rows, slots, row, row, index)));
-    return true;
-  });
-}
+    JoinOutput output = outputs[input];
+    sides[1 - input]
+        .getPages()
+        .visitPages(
+            slots,
+            context.getGate().getKeys(input, rows),
+            row,
+            page -> {
+              output.addPageMatches(
+                  rows,
+                  slots,
+                  page,
+                  () ->
+                      IntStream.range(0, page.size())
+                          .forEach(index -> output.addMatch(rows, slots, row, row, index)));
+              return true;
+            });
+  }
 
-private void emitMatches(int input, Rows rows, Slots slots) {
+  private void emitMatches(int input, Rows rows, Slots slots) {
     JoinSide side = sides[1 - input];
     JoinOutput output = outputs[input];
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -199,8 +226,10 @@ private void emitMatches(int input, Rows rows, Slots slots) {
       } else if (list == null && kind != JoinKind.INNER) {
         output.addMatch(rows, slots, row, row, JoinSide.MISSING);
       }
-      if (side.getPages().hasPages(slots, row)) { addPageMatches(input, rows, slots, row); }
-for (int index = 0; list != null && index < list.size(); index++) {
+      if (side.getPages().hasPages(slots, row)) {
+        addPageMatches(input, rows, slots, row);
+      }
+      for (int index = 0; list != null && index < list.size(); index++) {
         output.addMatch(rows, slots, row, row, index);
       }
     }

@@ -1,12 +1,11 @@
 package io.sealflow.operators.relational;
 
-import io.sealflow.operators.state.RowList;
-import org.jspecify.annotations.Nullable;
 import io.sealflow.api.Field;
 import io.sealflow.model.Component.JoinKind;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The output that the rows of one input cause in a join, emitted in bounded batches however many
@@ -41,8 +41,8 @@ final class JoinOutput {
   private final int[] positions = new int[Slots.CHUNK_ROW_COUNT];
   private int count;
 
-/** What the positions refer to, if not the lists in the slots. */
-private @Nullable RowList page;
+  /** What the positions refer to, if not the lists in the slots. */
+  private @Nullable RowList page;
 
   /**
    * Creates the output of {@code input}. The rows of {@code otherSide} start with its {@code
@@ -107,15 +107,15 @@ private @Nullable RowList page;
   }
 
   /** Runs {@code addMatches}, whose positions refer to {@code matchedPage}, and emits its pairs. */
-void addPageMatches(Rows rows, Slots slots, RowList matchedPage, Runnable addMatches) {
-  flush(rows, slots);
-  page = matchedPage;
-  addMatches.run();
-  flush(rows, slots);
-  page = null;
-}
+  void addPageMatches(Rows rows, Slots slots, RowList matchedPage, Runnable addMatches) {
+    flush(rows, slots);
+    page = matchedPage;
+    addMatches.run();
+    flush(rows, slots);
+    page = null;
+  }
 
-/** Emits the added pairs. Call it before {@code rows} or {@code slots} change. */
+  /** Emits the added pairs. Call it before {@code rows} or {@code slots} change. */
   void flush(Rows rows, Slots slots) {
     if (count == 0) {
       return;

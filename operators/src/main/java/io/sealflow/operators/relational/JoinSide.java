@@ -1,6 +1,5 @@
 package io.sealflow.operators.relational;
 
-import java.util.function.Supplier;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SortKey;
@@ -15,6 +14,7 @@ import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +36,20 @@ final class JoinSide {
 
   private final int[] inlineColumns;
   private final int listObject;
-  private final InlineRow inlineRow; private final RowPages pages;
+  private final InlineRow inlineRow;
+  private final RowPages pages;
   private final StateLayout.Flag hasInlineRow;
   private final StateLayout.Flag mayHaveList;
   private final int[] inlinedRows = new int[Slots.CHUNK_ROW_COUNT];
 
   /** Creates a side whose {@link RowList} with {@code fields} is {@code listObject}. */
-  JoinSide(StateLayout layout, String name, List<Field> fields, Schema key, int listObject, Supplier<RowPages> pageFactory) {
+  JoinSide(
+      StateLayout layout,
+      String name,
+      List<Field> fields,
+      Schema key,
+      int listObject,
+      Supplier<RowPages> pageFactory) {
     this.fields = fields;
     this.listObject = listObject;
     keyIndexes = fields.stream().mapToInt(field -> findKeyIndex(key, field)).toArray();
@@ -51,9 +58,13 @@ final class JoinSide {
     hasInlineRow = layout.addFlag(InlineRow.PREFIX + name);
     mayHaveList = layout.addFlagSetIfMissing(InlineRow.PREFIX + name + " overflow");
     inlineRow =
-        new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList()); pages = pageFactory.get(); }
+        new InlineRow(layout, name, Arrays.stream(inlineColumns).mapToObj(fields::get).toList());
+    pages = pageFactory.get();
+  }
 
-RowPages getPages() { return pages; }
+  RowPages getPages() {
+    return pages;
+  }
 
   /** Returns -1 unless {@code key} holds {@code field} with its whole precision. */
   private static int findKeyIndex(Schema key, Field field) {
@@ -62,17 +73,17 @@ RowPages getPages() { return pages; }
   }
 
   /** {@code keys} has the key of each of {@code slots}. */
-void appendRows(Slots slots, Rows keys, Batch rows) {
+  void appendRows(Slots slots, Rows keys, Batch rows) {
     int inlinedCount = 0;
     for (int row = 0; row < rows.rowCount(); row++) {
       long[] words = slots.getWords(row);
       int offset = slots.getOffset(row);
       RowList list = findList(slots, row);
-if (list != null && RowPages.isFull(list)) {
-  slots.setObject(row, listObject, null);
-  pages.appendPage(slots, keys, row, list);
-}
-if (hasInlineRow.isSet(words, offset) || list != null) {
+      if (list != null && RowPages.isFull(list)) {
+        slots.setObject(row, listObject, null);
+        pages.appendPage(slots, keys, row, list);
+      }
+      if (hasInlineRow.isSet(words, offset) || list != null) {
         appendToList(slots, rows, row);
       } else {
         hasInlineRow.setIfClear(words, offset);
@@ -92,7 +103,10 @@ if (hasInlineRow.isSet(words, offset) || list != null) {
     RowList list = findList(source, 0);
     int end = list == null ? 0 : list.size();
     for (int position = hasInlineRow(source, 0) ? INLINE : 0; position < end; position++) {
-      appendRows(target, Rows.of(targetKey), new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
+      appendRows(
+          target,
+          Rows.of(targetKey),
+          new Batch(1, readRows(source, Rows.of(targetKey), new int[] {position})));
     }
   }
 
@@ -160,10 +174,12 @@ if (hasInlineRow.isSet(words, offset) || list != null) {
   }
 
   /** Returns for each of {@code slots} the stored row that {@code positions} names. */
-  List<Column> readRows(Slots slots, Rows keys, int[] positions) { return readRows(slots, keys, positions, null); }
+  List<Column> readRows(Slots slots, Rows keys, int[] positions) {
+    return readRows(slots, keys, positions, null);
+  }
 
-/** If {@code page} is not null, the positions refer to it instead of the lists. */
-List<Column> readRows(Slots slots, Rows keys, int[] positions, @Nullable RowList page) {
+  /** If {@code page} is not null, the positions refer to it instead of the lists. */
+  List<Column> readRows(Slots slots, Rows keys, int[] positions, @Nullable RowList page) {
     int rowCount = slots.getCount();
     boolean[] isMissing = null;
     @Nullable RowList[] lists = null;

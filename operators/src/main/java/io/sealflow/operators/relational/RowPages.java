@@ -29,10 +29,21 @@ final class RowPages {
   private final int rangeObject;
 
   /** Adds fields to {@code layout}, whose table is keyed by the gate and {@code extraKeyFields}. */
-  RowPages(OperatorContext context, StateLayout layout, String name, List<Field> columns, List<Field> extraKeyFields) {
+  RowPages(
+      OperatorContext context,
+      StateLayout layout,
+      String name,
+      List<Field> columns,
+      List<Field> extraKeyFields) {
     hasPages = layout.addFlag(StateField.INTERNAL_PREFIX + "pages of " + name + " exist");
-    rangeObject = layout.addObject(StateField.INTERNAL_PREFIX + "pages of " + name, StateLayout.LONG_CODEC);
-    table = new PageTable<>(context, name, extraKeyFields, pageLayout -> pageLayout.addRowList(name + " rows", columns));
+    rangeObject =
+        layout.addObject(StateField.INTERNAL_PREFIX + "pages of " + name, StateLayout.LONG_CODEC);
+    table =
+        new PageTable<>(
+            context,
+            name,
+            extraKeyFields,
+            pageLayout -> pageLayout.addRowList(name + " rows", columns));
   }
 
   static boolean isFull(RowList rows) {
@@ -81,7 +92,9 @@ final class RowPages {
   }
 
   private long getRange(Slots slots, int row) {
-    return hasPages(slots, row) ? (Long) Objects.requireNonNull(slots.getObject(row, rangeObject)) : 0;
+    return hasPages(slots, row)
+        ? (Long) Objects.requireNonNull(slots.getObject(row, rangeObject))
+        : 0;
   }
 
   private static int getFirstPage(long range) {
@@ -93,6 +106,7 @@ final class RowPages {
     int index = slots.getOffset(row) + hasPages.word();
     boolean isEmpty = firstPage == endPage;
     words[index] = isEmpty ? words[index] & ~hasPages.mask() : words[index] | hasPages.mask();
-    slots.setObject(row, rangeObject, isEmpty ? null : ((long) firstPage << Integer.SIZE) + endPage);
+    slots.setObject(
+        row, rangeObject, isEmpty ? null : ((long) firstPage << Integer.SIZE) + endPage);
   }
 }

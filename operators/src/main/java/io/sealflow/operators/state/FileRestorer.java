@@ -39,7 +39,7 @@ public final class FileRestorer {
   }
 
   /** Each key can add a window, and a table starts to coalesce only between slices. */
-private static final int COUNTED_KEYS_PER_SLICE = 1 << 12;
+  private static final int COUNTED_KEYS_PER_SLICE = 1 << 12;
 
   private final TableFiles files;
   private final Disk directory;

@@ -1,11 +1,11 @@
 package io.sealflow.operators.state;
 
-import java.util.ArrayList;
 import io.sealflow.api.Field;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StateStatistics;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -41,10 +41,10 @@ public final class PartitionTable {
   private static final int VISITS_PER_PROBE = 2;
 
   /** The caches that derive from this table, which a {@link StateCache} takes together with it. */
-private final List<NamedTable> scratchTables = new ArrayList<>();
+  private final List<NamedTable> scratchTables = new ArrayList<>();
 
-private WindowIndex windows;
-private StateLayout layout;
+  private WindowIndex windows;
+  private StateLayout layout;
   private final List<Field> fields;
   private final int[] windowColumns;
   private int[] keyColumns;
@@ -82,37 +82,47 @@ private StateLayout layout;
 
   /** If {@code coalescesWindows}, the key in each slot starts with the window fields. */
   @SuppressWarnings("NullAway.Init") // applyLayout initializes the rest.
-public PartitionTable(
+  public PartitionTable(
       List<Field> fields, int[] windowColumns, boolean coalescesWindows, StateLayout layout) {
     this.fields = fields;
     this.windowColumns = windowColumns;
     windowFields = Arrays.stream(windowColumns).mapToObj(fields::get).toList();
-this.layout = layout;
-resetWindows(coalescesWindows);
-}
+    this.layout = layout;
+    resetWindows(coalescesWindows);
+  }
 
-/** Replaces the index and the slots by empty ones. */
-private void resetWindows(boolean coalescesWindows) {
-windows = new WindowIndex(coalescesWindows);
-keyColumns = IntStream.concat(Arrays.stream(windowColumns), IntStream.range(0, fields.size())).distinct().skip(coalescesWindows ? 0 : windowColumns.length).toArray();
-applyLayout(layout);
-}
+  /** Replaces the index and the slots by empty ones. */
+  private void resetWindows(boolean coalescesWindows) {
+    windows = new WindowIndex(coalescesWindows);
+    keyColumns =
+        IntStream.concat(Arrays.stream(windowColumns), IntStream.range(0, fields.size()))
+            .distinct()
+            .skip(coalescesWindows ? 0 : windowColumns.length)
+            .toArray();
+    applyLayout(layout);
+  }
 
-/** Returns a table without windows that is evicted like this one, but is neither closed nor checkpointed. */
-public PartitionTable createScratchTable(List<Field> keyFields, StateLayout scratchLayout) {
-  scratchTables.add(new NamedTable("scratch", new PartitionTable(keyFields, new int[0], scratchLayout), scratchLayout));
-  return scratchTables.getLast().table();
-}
+  /**
+   * Returns a table without windows that is evicted like this one, but is neither closed nor
+   * checkpointed.
+   */
+  public PartitionTable createScratchTable(List<Field> keyFields, StateLayout scratchLayout) {
+    scratchTables.add(
+        new NamedTable(
+            "scratch", new PartitionTable(keyFields, new int[0], scratchLayout), scratchLayout));
+    return scratchTables.getLast().table();
+  }
 
-List<NamedTable> getScratchTables() {
-  return scratchTables;
-}
+  List<NamedTable> getScratchTables() {
+    return scratchTables;
+  }
 
   /**
    * Makes room in the slots for all fields of {@code layout} and of those that it shares them with.
    * The table must be empty.
    */
-  public void applyLayout(StateLayout layout) { this.layout = layout;
+  public void applyLayout(StateLayout layout) {
+    this.layout = layout;
     store =
         new SlotStore(
             SlotFormat.of(Arrays.stream(keyColumns).mapToObj(fields::get).toList(), layout),
@@ -176,7 +186,7 @@ List<NamedTable> getScratchTables() {
    */
   public @Nullable Batch findWindowFrom(Batch values) {
     WindowTable window = new RangeSplitter(this, windows).isolateWindowFrom(values);
-return window == null ? null : window.windowValues;
+    return window == null ? null : window.windowValues;
   }
 
   /**
@@ -184,7 +194,7 @@ return window == null ? null : window.windowValues;
    */
   public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
     new RangeSplitter(this, windows).isolateWindowFrom(windowValues);
-WindowTable window = windows.findTable(windowValues);
+    WindowTable window = windows.findTable(windowValues);
     if (window == null) {
       return List.of();
     }
@@ -226,7 +236,8 @@ WindowTable window = windows.findTable(windowValues);
   }
 
   /** {@code keys} lack the window fields, which a probe of coalesced windows would need. */
-boolean isProbeCheaper(WindowTable window, Batch keys) { return !isCoalescing() &&  keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
+  boolean isProbeCheaper(WindowTable window, Batch keys) {
+    return !isCoalescing() && keys.rowCount() <= window.getPartitionCount() / VISITS_PER_PROBE;
   }
 
   /** Loads {@code keys}, and returns their distinct slots that have no {@code excludedFlags}. */
@@ -371,23 +382,15 @@ boolean isProbeCheaper(WindowTable window, Batch keys) { return !isCoalescing() 
   }
 
   /**
-   * Returns the window fields of up to {@code count} first windows in canonical order, as one row
-   * each. Coalesced windows count as one, with their greatest values.
+   * Returns the fields of each window as one row, in canonical order. That ends any sharing of hash
+   * tables.
    */
-  public List<Batch> getFirstWindows(int count) {
-    return windows.getTables().stream()
-        .limit(count)
-        .map(window -> window.getRange().maximums())
-        .toList();
+  public List<Batch> listWindows() {
+    new RangeSplitter(this, windows).isolateAllWindows();
+    return windows.getTables().stream().map(window -> window.windowValues).toList();
   }
 
-  /** Returns the fields of each window as one row, in canonical order. That ends any sharing of hash tables. */
-public List<Batch> listWindows() {
-  new RangeSplitter(this, windows).isolateAllWindows();
-  return windows.getTables().stream().map(window -> window.windowValues).toList();
-}
-
-/** Returns the fields of a key, those of the window included. */
+  /** Returns the fields of a key, those of the window included. */
   public List<Field> getFields() {
     return fields;
   }
@@ -452,27 +455,31 @@ public List<Batch> listWindows() {
   }
 
   /**
- * Starts to coalesce once the fixed cost of the windows exceeds {@code maxBytes}. The slots then have
- * another format, so all partitions move to disk. The precondition is that of {@link #splitOversizedRanges}.
- */
-void limitWindowBytes(long maxBytes) {
-  StoredPartitions stored = getStoredPartitions();
-  if (isCoalescing() || isPinned
-      || windows.getTableCount() <= Math.max(MAX_UNTHROTTLED_WINDOW_COUNT, maxBytes / WINDOW_BYTES)
-      || windows.getTables().stream().anyMatch(window -> window.pinCount > 0)
-      || !stored.cache.hasDiskSpace(store.estimateBytes())) {
-    return;
+   * Starts to coalesce once the fixed cost of the windows exceeds {@code maxBytes}. The slots then
+   * have another format, so all partitions move to disk. The precondition is that of {@link
+   * #splitOversizedRanges}.
+   */
+  void limitWindowBytes(long maxBytes) {
+    StoredPartitions stored = getStoredPartitions();
+    if (isCoalescing()
+        || isPinned
+        || windows.getTableCount()
+            <= Math.max(MAX_UNTHROTTLED_WINDOW_COUNT, maxBytes / WINDOW_BYTES)
+        || windows.getTables().stream().anyMatch(window -> window.pinCount > 0)
+        || !stored.cache.hasDiskSpace(store.estimateBytes())) {
+      return;
+    }
+    List<WindowTable> separateWindows = getWindows();
+    stored.writeWindows(separateWindows);
+    separateWindows.forEach(this::freeWindow);
+    retainedBytes = 0;
+    resetWindows(true);
+    stored.attachSlots();
+    separateWindows.forEach(
+        window -> stored.addPartitions(window.windowValues, window.storedCount));
   }
-  List<WindowTable> separateWindows = getWindows();
-  stored.writeWindows(separateWindows);
-  separateWindows.forEach(this::freeWindow);
-  retainedBytes = 0;
-  resetWindows(true);
-  stored.attachSlots();
-  separateWindows.forEach(window -> stored.addPartitions(window.windowValues, window.storedCount));
-}
 
-public void clear() {
+  public void clear() {
     getWindows().forEach(this::removeWindow);
   }
 

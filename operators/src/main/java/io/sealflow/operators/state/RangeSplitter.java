@@ -1,17 +1,17 @@
 package io.sealflow.operators.state;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.store.StoreCursor;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides oversized ranges of coalesced windows at their median, so that a step which closes part
@@ -30,38 +30,43 @@ final class RangeSplitter {
     for (WindowTable source = windows.pollOversizedTable();
         source != null;
         source = windows.pollOversizedTable()) {
-      replaceByParts(source); } }
-
-/** Returns a table with only the first window from {@code values} on, or null if there is none. */
-@Nullable WindowTable isolateWindowFrom(Batch values) {
-  WindowTable found = windows.findTableFrom(values);
-  while (found != null && !found.getRange().isSingleWindow()) {
-    replaceByParts(found);
-    found = windows.findTableFrom(values);
-  }
-  return found;
-}
-
-void isolateAllWindows() {
-  for (Queue<WindowTable> remaining = new ArrayDeque<>(windows.getTables()); !remaining.isEmpty(); ) {
-    WindowTable next = remaining.remove();
-    if (!next.getRange().isSingleWindow()) {
-      remaining.addAll(replaceByParts(next));
+      replaceByParts(source);
     }
   }
-}
 
-private List<WindowTable> replaceByParts(WindowTable source) {
-  if (source.getPartitionCount() == 0) {
-    table.removeWindow(source);
-    return List.of();
+  /**
+   * Returns a table with only the first window from {@code values} on, or null if there is none.
+   */
+  @Nullable WindowTable isolateWindowFrom(Batch values) {
+    WindowTable found = windows.findTableFrom(values);
+    while (found != null && !found.getRange().isSingleWindow()) {
+      replaceByParts(found);
+      found = windows.findTableFrom(values);
+    }
+    return found;
   }
-  List<WindowTable> parts = splitRange(source);
-  // The parts take over the entries on disk.
-  table.freeWindow(source);
-  parts.forEach(windows::addTable);
-  return parts;
-}
+
+  void isolateAllWindows() {
+    for (Queue<WindowTable> remaining = new ArrayDeque<>(windows.getTables());
+        !remaining.isEmpty(); ) {
+      WindowTable next = remaining.remove();
+      if (!next.getRange().isSingleWindow()) {
+        remaining.addAll(replaceByParts(next));
+      }
+    }
+  }
+
+  private List<WindowTable> replaceByParts(WindowTable source) {
+    if (source.getPartitionCount() == 0) {
+      table.removeWindow(source);
+      return List.of();
+    }
+    List<WindowTable> parts = splitRange(source);
+    // The parts take over the entries on disk.
+    table.freeWindow(source);
+    parts.forEach(windows::addTable);
+    return parts;
+  }
 
   /** Returns tables with copies of the partitions of {@code source}, which does not change. */
   private List<WindowTable> splitRange(WindowTable source) {

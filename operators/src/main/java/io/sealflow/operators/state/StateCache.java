@@ -59,7 +59,7 @@ public final class StateCache implements AutoCloseable {
   public void addTable(List<NamedTable> sharers, ShardKey shardKey) {
     StoredPartitions stored = new StoredPartitions(sharers, shardKey, this);
     tables.add(stored);
-stored.table.getScratchTables().forEach(scratch -> addTable(List.of(scratch), shardKey));
+    stored.table.getScratchTables().forEach(scratch -> addTable(List.of(scratch), shardKey));
   }
 
   /** Returns an estimate of the heap of all tables. It may be called during a detached restore. */
@@ -76,12 +76,15 @@ stored.table.getScratchTables().forEach(scratch -> addTable(List.of(scratch), sh
     reservation.setBytes(estimateBytes());
   }
 
-  /** Coalesces the windows of the tables that have many. No close, visit or {@link Slots} may be in use. */
-public void coalesceWindows() {
-  tables.forEach(stored -> stored.table.limitWindowBytes(getBatchBytes()));
-}
+  /**
+   * Coalesces the windows of the tables that have many. No close, visit or {@link Slots} may be in
+   * use.
+   */
+  public void coalesceWindows() {
+    tables.forEach(stored -> stored.table.limitWindowBytes(getBatchBytes()));
+  }
 
-/** Calls {@link PartitionTable#splitOversizedRanges} for each table, with its precondition. */
+  /** Calls {@link PartitionTable#splitOversizedRanges} for each table, with its precondition. */
   public void splitOversizedRanges() {
     tables.forEach(stored -> stored.table.splitOversizedRanges());
   }

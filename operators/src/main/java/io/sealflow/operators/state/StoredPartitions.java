@@ -49,41 +49,45 @@ final class StoredPartitions {
   private WriteBatch pendingWrites = new WriteBatch();
 
   @SuppressWarnings("NullAway.Init") // attachSlots initializes the rest.
-StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
+  StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
     this.sharers = sharers;
     this.shardKey = shardKey;
     this.cache = cache;
     table = sharers.getFirst().table();
-    
+
     List<String> fieldNames = table.getFields().stream().map(Field::name).toList();
     hashColumns = shardKey.fields().stream().mapToInt(fieldNames::indexOf).toArray();
     keyCodec =
         new KeyCodec(
             table.getFields().stream().map(Field::type).toList(), table.getWindowColumns());
-    
-    entries = cache.openStore(keyCodec.getHashOffset()); attachSlots(); }
 
-/** Makes the table's new, empty slots the cache. */
-void attachSlots() {
-  flags = table.getStore().flags;
-  slotCodec = new SlotCodec(sharers);
-  table.getStore().stored = this;
-}
-
-/** Counts {@code partitionCount} partitions that the window {@code windowValues} has only on disk. */
-void addPartitions(Batch windowValues, long partitionCount) {
-  if (partitionCount > 0) {
-  WindowTable window = table.getWindow(windowValues, 0, true);
-  window.storedCount += partitionCount;
-  table.countUncached(window, partitionCount);
+    entries = cache.openStore(keyCodec.getHashOffset());
+    attachSlots();
   }
-}
 
-/** Makes all slots of {@code windows} clean. */
-void writeWindows(List<WindowTable> windows) {
-  windows.forEach(window -> writeSlots(window, window.getLiveSlots(0)));
-  flushWrites();
-}
+  /** Makes the table's new, empty slots the cache. */
+  void attachSlots() {
+    flags = table.getStore().flags;
+    slotCodec = new SlotCodec(sharers);
+    table.getStore().stored = this;
+  }
+
+  /**
+   * Counts {@code partitionCount} partitions that the window {@code windowValues} has only on disk.
+   */
+  void addPartitions(Batch windowValues, long partitionCount) {
+    if (partitionCount > 0) {
+      WindowTable window = table.getWindow(windowValues, 0, true);
+      window.storedCount += partitionCount;
+      table.countUncached(window, partitionCount);
+    }
+  }
+
+  /** Makes all slots of {@code windows} clean. */
+  void writeWindows(List<WindowTable> windows) {
+    windows.forEach(window -> writeSlots(window, window.getLiveSlots(0)));
+    flushWrites();
+  }
 
   /**
    * Reads the stored versions of {@code keys} together.

@@ -1,9 +1,7 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
@@ -51,24 +49,38 @@ public final class TimedKeyQueue {
 
   public void addEntry(long timeMillis, Batch keys, int row) {
     keyCodec.encodeKey(keys, row, 0, writer);
-    byte[] entry = ByteBuffer.allocate(Long.BYTES + writer.size()).putLong(timeMillis ^ Long.MIN_VALUE).put(writer.getBuffer(), 0, writer.size()).array();
+    byte[] entry =
+        ByteBuffer.allocate(Long.BYTES + writer.size())
+            .putLong(timeMillis ^ Long.MIN_VALUE)
+            .put(writer.getBuffer(), 0, writer.size())
+            .array();
     heap.add(entry);
     heapBytes += ENTRY_OVERHEAD_BYTES + entry.length;
     entryCount++;
     StoredPartitions stored = table.getStore().stored;
-    if (stored != null && heapBytes > stored.cache.getBatchBytes() && stored.cache.hasDiskSpace(heapBytes)) {
+    if (stored != null
+        && heapBytes > stored.cache.getBatchBytes()
+        && stored.cache.hasDiskSpace(heapBytes)) {
       flushHeap(stored.cache);
     }
   }
 
   /** Removes and returns the first entry if it is before {@code timeMillis}. */
   public @Nullable Entry pollEntry(long timeMillis) {
-    Overflow source = overflow != null && (heap.isEmpty() || Arrays.compareUnsigned(overflow.cursor.getKey(), heap.element()) < 0) ? overflow : null;
+    Overflow source =
+        overflow != null
+                && (heap.isEmpty()
+                    || Arrays.compareUnsigned(overflow.cursor.getKey(), heap.element()) < 0)
+            ? overflow
+            : null;
     byte[] first = source == null ? heap.peek() : source.cursor.getKey();
     if (first == null || readTime(first) >= timeMillis) {
       return null;
     }
-    Entry entry = new Entry(readTime(first), keyCodec.decodeKeys(List.of(Arrays.copyOfRange(first, Long.BYTES, first.length))));
+    Entry entry =
+        new Entry(
+            readTime(first),
+            keyCodec.decodeKeys(List.of(Arrays.copyOfRange(first, Long.BYTES, first.length))));
     if (source == null) {
       heapBytes -= ENTRY_OVERHEAD_BYTES + heap.remove().length;
     } else if (!source.cursor.moveNext()) {

@@ -58,14 +58,14 @@ final class WindowIndex {
   }
 
   /** Returns the first table whose range does not end before {@code values}. */
-@Nullable WindowTable findTableFrom(Batch values) {
-  for (WindowTable table : findNeighbors(values)) {
-    if (CanonicalOrder.compareFirstRows(table.getRange().last(), values) >= 0) {
-      return table;
+  @Nullable WindowTable findTableFrom(Batch values) {
+    for (WindowTable table : findNeighbors(values)) {
+      if (CanonicalOrder.compareFirstRows(table.getRange().last(), values) >= 0) {
+        return table;
+      }
     }
+    return null;
   }
-  return null;
-}
 
   @Nullable WindowTable findTable(Batch values) {
     if (!isCoalescing) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 
 /** Forwards every call to another engine. */
 public abstract class ForwardingEngine implements StageEngine {
@@ -49,8 +48,8 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
-  public Settlement settleState(Set<String> components, LongPredicate isMemoryFull) {
-    return engine.settleState(components, isMemoryFull);
+  public Settlement settleState(Set<String> components) {
+    return engine.settleState(components);
   }
 
   @Override
@@ -66,16 +65,6 @@ public abstract class ForwardingEngine implements StageEngine {
   @Override
   public SlicedIo restoreSections(InheritedState inherited) throws IOException {
     return engine.restoreSections(inherited);
-  }
-
-  @Override
-  public boolean postponeRows(int feed, Batch rows) {
-    return engine.postponeRows(feed, rows);
-  }
-
-  @Override
-  public boolean applyPostponedRows() {
-    return engine.applyPostponedRows();
   }
 
   @Override

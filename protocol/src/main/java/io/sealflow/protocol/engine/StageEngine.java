@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 
 /**
  * The computation of one shard replica.
@@ -88,10 +87,8 @@ public interface StageEngine extends AutoCloseable {
    *
    * <p>Custom components always get their collected rows, so that a checkpoint that follows holds
    * no poison record among those.
-   *
-   * @param isMemoryFull tests a result of {@link #getWindowStateBytes}
    */
-  Settlement settleState(Set<String> components, LongPredicate isMemoryFull);
+  Settlement settleState(Set<String> components);
 
   /**
    * Starts to write the present state, after a flush, without changing later output. While the
@@ -145,23 +142,6 @@ public interface StageEngine extends AutoCloseable {
    * were spilled. It costs a few nanoseconds for each component.
    */
   long getWindowStateBytes();
-
-  /**
-   * In an unordered mode, may keep {@code rows} instead of {@link #acceptRows}, to apply them with
-   * fewer windows in memory. Returns whether it has. No step or snapshot may start until they are
-   * applied.
-   */
-  default boolean postponeRows(int feed, Batch rows) {
-    return false;
-  }
-
-  /**
-   * Applies a slice of the postponed rows, as {@link #acceptRows} would. Returns true when none
-   * remains; no further row may be postponed until then.
-   */
-  default boolean applyPostponedRows() {
-    return true;
-  }
 
   /**
    * Returns whether input of {@code component}, or its output for custom code, waits for a seal.

@@ -81,7 +81,7 @@ public final class Checkpointer {
   private List<String> dueComponents = List.of();
 
   private @Nullable PendingSettlement settlement;
-  private boolean isOutOfMemory;
+
   private @Nullable Snapshot snapshot;
 
   /** The spill files that {@link #snapshot} refers to; null while the replica pauses for it. */
@@ -142,11 +142,6 @@ public final class Checkpointer {
     return hasReportedFullDisk;
   }
 
-  /** Returns whether an expedited checkpoint lacks the memory to settle its components. */
-  public boolean isOutOfMemory() {
-    return isOutOfMemory;
-  }
-
   /** Returns whether a checkpoint of this run has taken effect. */
   public boolean hasInstalledCheckpoint() {
     return hasInstalledCheckpoint;
@@ -175,7 +170,7 @@ public final class Checkpointer {
             && hasChanged();
 
     isRequested = false;
-    isOutOfMemory &= !dueComponents.isEmpty();
+
     dueComponents = List.of();
   }
 
@@ -200,15 +195,11 @@ public final class Checkpointer {
     isDue = false;
     if (settlement != null) {
       List<String> components = settlement.components;
-      Settlement.Status status = settlement.slices.proceed();
-      if (status == Settlement.Status.RUNNING) {
+      if (!settlement.slices.proceed()) {
         return true;
       }
       settlement = null;
-      isOutOfMemory = status == Settlement.Status.OUT_OF_MEMORY;
-      if (isOutOfMemory) {
-        return false;
-      }
+
       snapshot =
           new Snapshot(
               store.createStateFile(target::writeState, context.listener()::onReady),

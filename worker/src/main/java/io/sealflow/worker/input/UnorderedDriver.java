@@ -13,7 +13,6 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,7 +44,7 @@ public final class UnorderedDriver implements InputDriver {
   private final ShardContext context;
   private final StageEngine engine;
   private final StepRunner steps;
-  private final PostponedInput postponed;
+
   private final BooleanSupplier hasSpillSpace;
   private final MemoryBudget memoryBudget;
   private final boolean isSealed;
@@ -80,7 +79,7 @@ public final class UnorderedDriver implements InputDriver {
     this.context = context;
     this.engine = engine;
     this.steps = steps;
-    postponed = new PostponedInput(context.node().loop(), engine);
+
     this.hasSpillSpace = hasSpillSpace;
     isSealed = context.getStage().mode().emitsOnlyAtSteps();
     hasUnboundedFanOut = !isSealed && engine.hasUnboundedFanOut();
@@ -116,9 +115,7 @@ public final class UnorderedDriver implements InputDriver {
       continueChunk(openChunk);
       return true;
     }
-    if (applyPostponedRows()) {
-      return true;
-    }
+
     updateMemoryState(limit != null);
     requestSteps();
     if (limit != null && isFollowing) {
@@ -205,7 +202,7 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public boolean isAtBoundary() {
-    return queuedRowsStart == null && openChunk == null && postponed.getStart() == null;
+    return queuedRowsStart == null && openChunk == null;
   }
 
   @Override
@@ -236,9 +233,7 @@ public final class UnorderedDriver implements InputDriver {
     if (queuedRowsStart != null) {
       return queuedRowsStart;
     }
-    return openChunk == null
-        ? Objects.requireNonNullElseGet(postponed.getStart(), this::getFrontier)
-        : openChunk.start;
+    return openChunk == null ? getFrontier() : openChunk.start;
   }
 
   @Override
@@ -372,31 +367,11 @@ public final class UnorderedDriver implements InputDriver {
     } else if (rows != null && hasUnboundedFanOut) {
       openChunk = new OpenChunk(new SlicedRows(input.feed, rows), getFrontier());
       continueChunk(openChunk);
-    } else if (rows != null && !postponeRows(input, rows)) {
+    } else if (rows != null) {
       engine.acceptRows(input.feed, rows);
       continueAcceptedRows(this::getCompletedFrontier);
     }
     input.getTracker().finishChunks();
-  }
-
-  private boolean postponeRows(Input input, Batch rows) {
-    return memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
-        && hasSpillSpace.getAsBoolean()
-        && postponed.addRows(input.feed, rows, this::getFrontier);
-  }
-
-  private boolean applyPostponedRows() {
-    Frontier start = postponed.getStart();
-    if (start == null) {
-      return false;
-    }
-    SealStep step = steps.getNextStep();
-    boolean hasApplied =
-        postponed.applyDueRows(!hasSpillSpace.getAsBoolean() || (step != null && isReady(step)));
-    if (hasApplied) {
-      continueAcceptedRows(() -> start);
-    }
-    return hasApplied;
   }
 
   private void continueAcceptedRows(Supplier<Frontier> start) {

@@ -34,7 +34,7 @@ final class WriteCount implements Probe, CallbackFilter {
       settlement =
           run.settleState(skips.getRecords().stream().map(PoisonRecord::component).toList());
     }
-    return settlement.proceed() == Settlement.Status.RUNNING ? Status.RUNNING : Status.FINISHED;
+    return settlement.proceed() ? Status.FINISHED : Status.RUNNING;
   }
 
   @Override
