@@ -111,7 +111,6 @@ public class BoundedStateTest {
                 .sorted()
                 .toArray())
         .isEqualTo(LongStream.range(0, rowCount).toArray());
-    assertThat(fixture.pipeline.getSpillFileCount()).isZero();
   }
 
   @Test

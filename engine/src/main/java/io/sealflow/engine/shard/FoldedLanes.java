@@ -42,6 +42,11 @@ final class FoldedLanes implements AutoCloseable {
 
   private final MemoryBudget.Account budget;
 
+  /**
+   * Follows each batch, because the state of all lanes can be many times the size of their rows.
+   */
+  private final Runnable evictState;
+
   /** The members' window fields, and the greatest value that each has had at the end of a batch. */
   private final int[] windowColumns;
 
@@ -50,7 +55,12 @@ final class FoldedLanes implements AutoCloseable {
 
   private final Rebatcher smallLanes = new Rebatcher(this::deliverRows);
 
-  FoldedLanes(List<Member> members, Layout shuffleLayout, MemoryBudget.Account budget) {
+  FoldedLanes(
+      List<Member> members,
+      Layout shuffleLayout,
+      MemoryBudget.Account budget,
+      Runnable evictState) {
+    this.evictState = evictState;
     this.budget = budget;
     columns = new SharedColumns(members, shuffleLayout);
     runners = members.stream().map(Member::runner).toList();
@@ -202,6 +212,7 @@ final class FoldedLanes implements AutoCloseable {
 
   private void deliverRows(Batch rows) {
     ports.forEach(port -> port.deliver(rows));
+    evictState.run();
   }
 
   SnapshotFormat.Contents getContents() {

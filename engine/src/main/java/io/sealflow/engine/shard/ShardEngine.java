@@ -96,7 +96,9 @@ public final class ShardEngine implements StageEngine {
     outputs = new StageOutputs(plan.graph(), stagePlan, emitter);
     runners = createRunners(stagePlan, context);
 
-    inputs = new StageInputs(stagePlan.shuffles(), runners, outputs, sources, context);
+    inputs =
+        new StageInputs(
+            stagePlan.shuffles(), runners, outputs, sources, context, () -> evictState(true));
     ShardRange keys = new ShardRange(shard, stage.shardCount());
     cache = new StateCache(context.spillDirectory(), budget);
     addTables(HashRange.of(keys));

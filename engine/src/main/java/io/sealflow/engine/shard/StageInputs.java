@@ -26,6 +26,7 @@ final class StageInputs {
   private final List<TaskRunner> runners;
   private final Map<String, SealMap> sources;
   private final StageEngine.Context context;
+  private final Runnable evictState;
   private final RecordVersions recordVersions;
 
   StageInputs(
@@ -33,10 +34,12 @@ final class StageInputs {
       List<TaskRunner> runners,
       StageOutputs outputs,
       Map<String, SealMap> sources,
-      StageEngine.Context context) {
+      StageEngine.Context context,
+      Runnable evictState) {
     this.runners = runners;
     this.sources = sources;
     this.context = context;
+    this.evictState = evictState;
     recordVersions = outputs.getRecordVersions();
     for (Shuffle shuffle : shuffles) {
       routes.add(
@@ -82,7 +85,8 @@ final class StageInputs {
       }
     }
     for (List<Member> members : folds.values()) {
-      foldedLanes.add(new FoldedLanes(members, layout, context.memoryBudget().openAccount()));
+      foldedLanes.add(
+          new FoldedLanes(members, layout, context.memoryBudget().openAccount(), evictState));
       targets.addFirst(foldedLanes.getLast()::acceptRows);
     }
     for (List<Member> members : sharing.values()) {

@@ -14,7 +14,11 @@ import java.util.Map;
  * dictionary, so restored state has the same size only if it shares equal strings too.
  */
 final class StateInput extends DataInputStream {
-  private static final int MAX_SHARED_STRING_COUNT = 1 << 16;
+  /**
+   * Bounds the number of shared strings times the size of each added one, because they outlive
+   * evicted state. Strings of decreasing size can take about ten times as much.
+   */
+  private static final int MAX_SHARED_BYTES = 1 << 20;
 
   private final Map<String, String> sharedStrings;
   private long newStringBytes;
@@ -47,7 +51,8 @@ final class StateInput extends DataInputStream {
     if (!(input instanceof StateInput state)) {
       return text;
     }
-    if (state.sharedStrings.size() == MAX_SHARED_STRING_COUNT) {
+    if (state.sharedStrings.size() * ObjectSizes.estimateBytes(text) > MAX_SHARED_BYTES
+        && !state.sharedStrings.containsKey(text)) {
       state.sharedStrings.clear();
     }
     String known = state.sharedStrings.putIfAbsent(text, text);
