@@ -14,6 +14,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
@@ -65,6 +66,7 @@ final class ShardReplica
   private final int maxPendingRows;
   private final long unmatchedRowLimit;
   private final MemoryBudget memoryBudget;
+  private final WorkerMemory.Buffers buffers;
   private final Disk directory;
   private final BooleanSupplier hasSpillSpace;
   private final boolean holdsOutput;
@@ -100,7 +102,8 @@ final class ShardReplica
       @Nullable List<OutputPosition> comparedEnds,
       CallbackPolicy callbackPolicy) {
     this.context = context;
-    memoryBudget = resources.memoryBudget();
+    memoryBudget = resources.memory().budget();
+
     long outputBudgetBytes =
         resources.settings().memoryBudgetBytes() / countWrittenOutputs(context);
     maxPendingRows = resources.arrivalLogs().getMaxPendingRows(outputBudgetBytes);
@@ -141,6 +144,7 @@ final class ShardReplica
       arrivalLogs.closeComparison(context.id());
     }
     cycleCredits = new CycleCreditSender(context, driver, outputs);
+    buffers = resources.reserveBuffers(context);
   }
 
   private InputDriver createDriver(WorkerResources resources, Frontier start) {
@@ -365,10 +369,6 @@ final class ShardReplica
     return driver.isOutOfStateMemory();
   }
 
-  boolean isOutOfHeap() {
-    return driver.isOutOfHeap();
-  }
-
   @Override
   public Frontier getCompletedFrontier() {
     return driver.getCompletedFrontier();
@@ -468,6 +468,11 @@ final class ShardReplica
   }
 
   @Override
+  public MemoryReservation getCheckpointMemory() {
+    return buffers.checkpoint();
+  }
+
+  @Override
   public List<String> getSpillFiles() {
     return Stream.concat(
             engine.getSpillFiles().stream(),
@@ -545,6 +550,7 @@ final class ShardReplica
       driver.close();
       outputs.forEach(OutputLog::stop);
       engine.close();
+      buffers.close();
     }
   }
 

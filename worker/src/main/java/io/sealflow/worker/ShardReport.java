@@ -38,7 +38,7 @@ final class ShardReport {
   private final Supplier<ShardState> states;
 
   private int diskWaitTickCount;
-  private int heapWaitTickCount;
+
   private boolean isOutOfStateMemory;
   private boolean hasWarnedOfStateMemory;
   private long downloadCount;
@@ -80,11 +80,6 @@ final class ShardReport {
     diskWaitTickCount = isWaiting ? diskWaitTickCount + 1 : 0;
     if (diskWaitTickCount == DISK_ALARM_TICKS) {
       LOGGER.error("{}", getDiskAlarm());
-    }
-    boolean isOutOfHeap = states.get() instanceof Running shard && shard.replica().isOutOfHeap();
-    heapWaitTickCount = isOutOfHeap ? heapWaitTickCount + 1 : 0;
-    if (heapWaitTickCount == DISK_ALARM_TICKS) {
-      LOGGER.error("{}", getHeapAlarm());
     }
   }
 
@@ -235,9 +230,6 @@ final class ShardReport {
       return stopped.alarm();
     }
 
-    if (heapWaitTickCount >= DISK_ALARM_TICKS) {
-      return getHeapAlarm();
-    }
     return diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : null;
   }
 
@@ -252,13 +244,6 @@ final class ShardReport {
         + " waits for disk space: its unsealed rows exceed the memory and the disk of node "
         + context.node().node().name()
         + ". It continues when space is freed or the disk is enlarged";
-  }
-
-  private String getHeapAlarm() {
-    return context.getDescription()
-        + " waits for a seal: open windows fill half the heap of node "
-        + context.node().node().name()
-        + ", and unread input fills a journal. Seal the windows, or raise the setting memory or disk_budget and restart the nodes";
   }
 
   private long getReportedStep(Frontier frontier) {

@@ -1,10 +1,11 @@
 package io.sealflow.worker;
 
-import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -20,7 +21,14 @@ record WorkerResources(
     ComputedLogs computedLogs,
     ArrivalLogs arrivalLogs,
     LogDependencies dependencies,
-    MemoryBudget memoryBudget,
+    WorkerMemory memory,
     BooleanSupplier hasSpillSpace,
     ShardScheduler scheduler,
-    Executor backgroundExecutor) {}
+    Executor backgroundExecutor) {
+  /** Reserves the read-ahead of a new replica of {@code shard}. */
+  WorkerMemory.Buffers reserveBuffers(ShardContext shard) {
+    MemoryReservation readAhead = memory.pool().openReservation();
+    readAhead.setBytes((long) settings.getFeedWindowBytes(shard) * shard.getStage().feeds().size());
+    return new WorkerMemory.Buffers(readAhead, memory.checkpoints().openReservation());
+  }
+}

@@ -6,7 +6,6 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
@@ -88,7 +87,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 settings.memoryBudgetBytes(),
                 scheduler::getTotalBusyNanos),
             new LogDependencies(node.node().name(), metadata, feeds, writers),
-            new MemoryBudget(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
+            WorkerMemory.create(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             scheduler,
             backgroundExecutor);
@@ -221,10 +220,14 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     long mismatchCount =
         resources.computedLogs().getMismatchCount() + resources.arrivalLogs().getMismatchCount();
     long takeoverCount = resources.arrivalLogs().getElections().getOpenCount();
-    long bufferedBytes = resources.memoryBudget().getUsedBytes();
+    long bufferedBytes = resources.memory().budget().getUsedBytes();
     samples.add("sealflow_worker_mismatches_total", Map.of(), (double) mismatchCount);
     samples.add("sealflow_worker_writer_takeovers_total", Map.of(), (double) takeoverCount);
     samples.add("sealflow_worker_buffered_bytes", Map.of(), (double) bufferedBytes);
+    samples.add(
+        "sealflow_worker_reserved_bytes",
+        Map.of(),
+        (double) resources.memory().pool().getReservedBytes());
   }
 
   @Override

@@ -56,15 +56,15 @@ final class RowPages {
 
   void appendPage(Slots slots, Rows keys, int row, RowList page) {
     long range = getRange(slots, row);
-    table.writePage(PageTable.copyKey(keys, row), (int) range, page);
-    setRange(slots, row, getFirstPage(range), Math.incrementExact((int) range));
+    table.writePage(PageTable.copyKey(keys, row), getEndPage(range), page);
+    setRange(slots, row, getFirstPage(range), Math.incrementExact(getEndPage(range)));
   }
 
   /** Passes the pages to {@code visitor} in order, until it returns false. */
   void visitPages(Slots slots, Rows keys, int row, Predicate<RowList> visitor) {
     Batch key = PageTable.copyKey(keys, row);
     long range = getRange(slots, row);
-    for (int number = getFirstPage(range); number < (int) range; number++) {
+    for (int number = getFirstPage(range); number < getEndPage(range); number++) {
       if (!visitor.test(table.readPage(key, number))) {
         return;
       }
@@ -76,10 +76,10 @@ final class RowPages {
     Batch key = PageTable.copyKey(keys, row);
     long range = getRange(slots, row);
     int number = getFirstPage(range);
-    while (number < (int) range && isObsolete.test(table.readPage(key, number))) {
+    while (number < getEndPage(range) && isObsolete.test(table.readPage(key, number))) {
       table.writePage(key, number++, null);
     }
-    setRange(slots, row, number, (int) range);
+    setRange(slots, row, number, getEndPage(range));
   }
 
   /** Frees all pages. Each partition must be removed, or get {@link #forgetPages}. */
@@ -95,6 +95,10 @@ final class RowPages {
     return hasPages(slots, row)
         ? (Long) Objects.requireNonNull(slots.getObject(row, rangeObject))
         : 0;
+  }
+
+  private static int getEndPage(long range) {
+    return (int) range;
   }
 
   private static int getFirstPage(long range) {

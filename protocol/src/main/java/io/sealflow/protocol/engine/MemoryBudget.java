@@ -2,6 +2,7 @@ package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,7 +56,7 @@ public final class MemoryBudget {
     public void addUsage(long deltaBytes) {
       accountBytes += deltaBytes;
       unspillableBytes += deltaBytes;
-      usedBytes += deltaBytes;
+      MemoryBudget.this.addUsage(deltaBytes);
     }
 
     public boolean allowsMoreRows() {
@@ -75,6 +76,7 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final LongSupplier spillSpaceBytes;
   private final MemoryPool statePool;
+  private final MemoryReservation rowReservation;
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
   private long unspillableBytes;
@@ -88,14 +90,18 @@ public final class MemoryBudget {
   private long spilledWindowBytes;
 
   public MemoryBudget(long limitBytes) {
-    this(limitBytes, () -> Long.MAX_VALUE);
+    this(new MemoryPool(Long.MAX_VALUE), limitBytes, () -> Long.MAX_VALUE);
   }
 
-  /** Creates a budget that spills only as much as {@code spillSpaceBytes} allows at that time. */
-  public MemoryBudget(long limitBytes, LongSupplier spillSpaceBytes) {
+  /**
+   * Creates a budget within {@code pool} that spills only as much as {@code spillSpaceBytes} allows
+   * at that time.
+   */
+  public MemoryBudget(MemoryPool pool, long limitBytes, LongSupplier spillSpaceBytes) {
     this.limitBytes = limitBytes;
     this.spillSpaceBytes = spillSpaceBytes;
-    statePool = new MemoryPool((long) (STATE_POOL_FACTOR * (double) limitBytes));
+    rowReservation = pool.openReservation();
+    statePool = pool.createChild((long) (STATE_POOL_FACTOR * (double) limitBytes));
   }
 
   /** Returns the pool of the state that engines cache, and of its filters and indexes. */
@@ -114,6 +120,7 @@ public final class MemoryBudget {
   /** Adds {@code deltaBytes}, which is negative for a release. */
   public void addUsage(long deltaBytes) {
     usedBytes += deltaBytes;
+    rowReservation.addBytes(deltaBytes);
   }
 
   /**
@@ -207,7 +214,9 @@ public final class MemoryBudget {
    */
   public boolean awaitsWindowSpill(Disk spillDirectory) {
     // Some overcommitment lets a shard reach the step that frees its windows.
-    boolean isPoolExhausted = statePool.getFreeBytes() < -statePool.getCapacityBytes() / 4;
+    boolean isPoolExhausted =
+        statePool.getReservedBytes() - statePool.getCapacityBytes()
+            > statePool.getCapacityBytes() / 4;
     Long requestedBytes = isPoolExhausted ? spillRequests.get(spillDirectory) : null;
     return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
   }
@@ -236,6 +245,7 @@ public final class MemoryBudget {
    */
   public void addReleasedBytes(long deltaBytes) {
     releasedBytes += deltaBytes;
+    rowReservation.addBytes(deltaBytes);
   }
 
   /** Released rows leave the buffers an eighth of the limit, so that spills stay large. */

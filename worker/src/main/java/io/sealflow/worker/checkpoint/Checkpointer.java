@@ -3,6 +3,8 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -31,6 +33,12 @@ public final class Checkpointer {
   private static final int IDLE_TICKS = 5;
   private static final int CLEANUP_TICKS = 6;
 
+  /** The buffers of a state file, its block encoders and one block. */
+  private static final long SNAPSHOT_BUFFER_BYTES = 2 << 20;
+
+  /** A smaller pool still admits this many snapshots, so that a paused replica delays no other. */
+  private static final int MIN_CONCURRENT_SNAPSHOT_COUNT = 4;
+
   /** A running replica. */
   public interface Target {
     /** Starts to settle {@code components}. The replica processes no input meanwhile. */
@@ -51,6 +59,9 @@ public final class Checkpointer {
     BooleanSupplier createCommitBarrier();
 
     long getReceivedBytes();
+
+    /** Returns a reservation that ends with the replica. */
+    MemoryReservation getCheckpointMemory();
   }
 
   private record Candidate(Manifest manifest, BooleanSupplier commitBarrier) {}
@@ -179,7 +190,8 @@ public final class Checkpointer {
    * replica pauses, and must then be called again before the replica processes input.
    */
   public boolean onBoundary() {
-    isDue |= isInheritedStateDue;
+    // A checkpoint without memory becomes due again at the next tick.
+    isDue = isInheritedStateDue || (isDue && hasSnapshotMemory());
     isInheritedStateDue = false;
 
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
@@ -190,6 +202,7 @@ public final class Checkpointer {
               .toList());
     }
     if (isDue && settlement == null) {
+      target.getCheckpointMemory().setBytes(getSnapshotBufferBytes());
       settlement = new PendingSettlement(target.settleState(dueComponents), dueComponents);
     }
     isDue = false;
@@ -290,6 +303,18 @@ public final class Checkpointer {
     }
   }
 
+  /** Ignores the parent pool, which the state cache fills until it has to yield. */
+  private boolean hasSnapshotMemory() {
+    MemoryPool pool = target.getCheckpointMemory().getPool();
+    return pool.getReservedBytes() + getSnapshotBufferBytes() <= pool.getCapacityBytes();
+  }
+
+  private long getSnapshotBufferBytes() {
+    return Math.min(
+        SNAPSHOT_BUFFER_BYTES,
+        target.getCheckpointMemory().getPool().getCapacityBytes() / MIN_CONCURRENT_SNAPSHOT_COUNT);
+  }
+
   private boolean hasChanged() {
     return store.getManifest() == null
         || !checkpointedFrontier.hasReached(target.getFrontier())
@@ -305,6 +330,7 @@ public final class Checkpointer {
       pauseNanos = snapshotNanos;
     }
     if (isComplete) {
+      target.getCheckpointMemory().close();
       snapshot = null;
       schedule.recordCheckpoint(snapshotNanos, target.getReceivedBytes());
       finishSnapshot(current);

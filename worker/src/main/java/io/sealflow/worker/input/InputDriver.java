@@ -45,11 +45,6 @@ public interface InputDriver {
     return false;
   }
 
-  /** Returns whether {@link #isOutOfStateMemory} although the input has filled a journal. */
-  default boolean isOutOfHeap() {
-    return false;
-  }
-
   /**
    * In mode ARRIVAL, sets whether only the feeds on a cycle are read, unless a limit names others.
    */

@@ -54,7 +54,7 @@ public final class UnorderedDriver implements InputDriver {
   private int nextInputIndex;
   private boolean isFollowing;
   private boolean isOutOfStateMemory;
-  private boolean isJournalFull;
+
   private boolean isReadAheadPaused;
   private boolean isFeedbackOnly;
   private @Nullable OpenChunk openChunk;
@@ -180,11 +180,6 @@ public final class UnorderedDriver implements InputDriver {
     return isOutOfStateMemory && steps.getNextStep() == null;
   }
 
-  @Override
-  public boolean isOutOfHeap() {
-    return isOutOfStateMemory() && isJournalFull && isHeapFull();
-  }
-
   private boolean isHeapFull() {
     return memoryBudget.isWindowHeapFull()
         && engine.getWindowStateBytes() > MIN_BLOCKING_STATE_BYTES;
@@ -258,7 +253,7 @@ public final class UnorderedDriver implements InputDriver {
         context.readsSteps()
             && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
             && getReceivedBytes() >= admittedBytesEnd;
-    isJournalFull =
+    boolean isJournalFull =
         isExhausted
             && inputs.stream()
                 .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());

@@ -1,0 +1,37 @@
+package io.sealflow.worker;
+
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides a worker's memory pool. The state cache is the one use that shrinks when the others grow.
+ *
+ * @param pool all of it. The read-ahead of each replica is reserved here
+ * @param budget the waiting rows and the cached state of the engines
+ * @param checkpoints the buffers of the state files that are being written
+ */
+record WorkerMemory(MemoryPool pool, MemoryBudget budget, MemoryPool checkpoints) {
+  // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
+  // rest
+  // of the heap is for output logs, transient batches and the garbage collector.
+  private static final double POOL_FACTOR = 2.25;
+  private static final double CHECKPOINT_FACTOR = 0.25;
+
+  /** What one replica holds outside its engine. */
+  record Buffers(MemoryReservation readAhead, MemoryReservation checkpoint) {
+    void close() {
+      readAhead.close();
+      checkpoint.close();
+    }
+  }
+
+  static WorkerMemory create(long memoryBudgetBytes, LongSupplier spillSpaceBytes) {
+    MemoryPool pool = new MemoryPool((long) (POOL_FACTOR * (double) memoryBudgetBytes));
+    return new WorkerMemory(
+        pool,
+        new MemoryBudget(pool, memoryBudgetBytes, spillSpaceBytes),
+        pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)));
+  }
+}
