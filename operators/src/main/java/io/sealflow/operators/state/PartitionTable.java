@@ -474,6 +474,7 @@ public final class PartitionTable {
     separateWindows.forEach(this::freeWindow);
     retainedBytes = 0;
     resetWindows(true);
+    windows.expectSpacing(separateWindows);
     stored.attachSlots();
     separateWindows.forEach(
         window -> stored.addPartitions(window.windowValues, window.storedCount));

@@ -70,6 +70,8 @@ final class StoredPartitions {
     flags = table.getStore().flags;
     slotCodec = new SlotCodec(sharers);
     table.getStore().stored = this;
+    // The keys of the new slots may start with another field.
+    maxFirstWord = entries.getRunCount() > 0 ? Long.MAX_VALUE : maxFirstWord;
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,30 @@ final class WindowIndex {
 
   private final boolean isCoalescing;
 
+  /** The span limit before any table has reached it. */
+  private double initialSpanLimit = 1;
+
   WindowIndex(boolean isCoalescing) {
     this.isCoalescing = isCoalescing;
+  }
+
+  /**
+   * Starts the span limit at the least distance between {@code separateWindows}, which are in
+   * order.
+   */
+  void expectSpacing(List<WindowTable> separateWindows) {
+    initialSpanLimit =
+        IntStream.range(1, separateWindows.size())
+            .mapToDouble(
+                index ->
+                    separateWindows
+                        .get(index - 1)
+                        .getRange()
+                        .includeValues(separateWindows.get(index).windowValues)
+                        .computeSpan())
+            .filter(span -> span > 0)
+            .min()
+            .orElse(1);
   }
 
   boolean isCoalescing() {
@@ -149,7 +172,8 @@ final class WindowIndex {
 
   /** Returns the table for {@code values}, which are in no table's range. */
   private WindowTable selectOrCreateTable(Batch values, SlotStore store) {
-    double spanLimit = Math.pow(2, spanLimitedTables.size() / TABLES_PER_SPAN_DOUBLING);
+    double spanLimit =
+        initialSpanLimit * Math.pow(2, spanLimitedTables.size() / TABLES_PER_SPAN_DOUBLING);
     boolean isSpanLimited = false;
     for (WindowTable table : findNeighbors(values)) {
       if (!table.isRetained && computeFillRatio(table) < 1) {
