@@ -57,7 +57,7 @@ class SinkReader:
             result = self._call("subscribe", sink=self._sink, cursor=cursor, subscription=self._subscription)
             if "error" not in result:
                 return
-            if "CURSOR" in result["error"] and "accept-cursors" not in result["error"]:
+            if "CURSOR" in result["error"] and "accept-cursors" not in result["message"]:
                 raise RuntimeError(f"opening the sink {self._sink} failed: {result}")
             time.sleep(0.5)
 
