@@ -87,7 +87,7 @@ final class WorkloadOptions {
     return Objects.requireNonNullElse(
         timeScale,
         switch (kind) {
-          case MAIN -> MAIN_TIME_SCALE;
+          case MAIN, HISTORY -> MAIN_TIME_SCALE;
           case VELOCITY -> VELOCITY_TIME_SCALE;
           case PIVARA, SEQUENCE -> 1L;
         });

@@ -1,7 +1,7 @@
 package io.sealflow.testkit.verify;
 
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Timestamps;
+import io.sealflow.testkit.verify.SinkDigests.Digest;
 import io.sealflow.testkit.workload.CardEvent;
 import io.sealflow.testkit.workload.CardEventGenerator;
 import io.sealflow.testkit.workload.EventClock;
@@ -10,12 +10,7 @@ import io.sealflow.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Recomputes every record of the workload {@code velocity}, in parallel by card. There are tens of
@@ -30,72 +25,28 @@ final class VelocityVerifier implements OutputVerifier {
   private static final int ID_BITS = 32;
 
   private final Workload workload;
-  private final Map<String, Digest> actual = new TreeMap<>();
-
-  /** Identifies a multiset of rows of numbers. */
-  private static final class Digest {
-    long rowCount;
-    long hashSum;
-
-    void addRow(long... values) {
-      long hash = 0;
-      for (long value : values) {
-        hash = (hash ^ value) * 0x9E3779B97F4A7C15L;
-        hash ^= hash >>> 29;
-      }
-      rowCount++;
-      hashSum += hash;
-    }
-
-    void addAll(Digest other) {
-      rowCount += other.rowCount;
-      hashSum += other.hashSum;
-    }
-
-    @Override
-    public String toString() {
-      return "%d records with the hash %016x".formatted(rowCount, hashSum);
-    }
-  }
+  private final SinkDigests actual = new SinkDigests();
 
   VelocityVerifier(Workload workload) {
     this.workload = workload;
   }
 
   @Override
-  public void addRows(String sink, Batch exactRows) {
-    Batch rows = Timestamps.roundToMillis(exactRows);
-    Digest digest = actual.computeIfAbsent(sink, _ -> new Digest());
-    long[] values = new long[rows.columns().size()];
-    for (int row = 0; row < rows.rowCount(); row++) {
-      for (int column = 0; column < values.length; column++) {
-        values[column] = rows.getColumn(column).values()[row];
-      }
-      digest.addRow(values);
-    }
+  public void addRows(String sink, Batch rows) {
+    actual.addRows(sink, rows);
   }
 
   @Override
   public List<String> findViolations(SavedEvents saved) {
-    Map<String, Digest> expected = Map.of(BUSY_CARDS, new Digest(), RETRIES, new Digest());
+    SinkDigests expected = new SinkDigests();
     for (Partition partition :
         SortedScan.splitForProcessors(Slice.ALL).parallelStream()
             .map(cards -> new Partition(saved, cards).computeRecords())
             .toList()) {
-      Objects.requireNonNull(expected.get(BUSY_CARDS)).addAll(partition.busyCards);
-      Objects.requireNonNull(expected.get(RETRIES)).addAll(partition.retries);
+      expected.addDigest(BUSY_CARDS, partition.busyCards);
+      expected.addDigest(RETRIES, partition.retries);
     }
-    List<String> violations = new ArrayList<>();
-    for (String sink :
-        new TreeSet<>(
-            Stream.concat(expected.keySet().stream(), actual.keySet().stream()).toList())) {
-      String expectedText = expected.getOrDefault(sink, new Digest()).toString();
-      String actualText = actual.getOrDefault(sink, new Digest()).toString();
-      if (!actualText.equals(expectedText)) {
-        violations.add(sink + ": " + actualText + " instead of " + expectedText);
-      }
-    }
-    return violations;
+    return actual.findDifferences(expected);
   }
 
   /** The cards of one thread. */

@@ -36,6 +36,15 @@ public final class CardEventGenerator {
   private static final double UNKNOWN_CURRENCY_SHARE = 1e-4;
   private static final double FOREIGN_COUNTRY_SHARE = 1e-5;
 
+  // In the workload history, most events go to a range of active cards, which drifts.
+  private static final int ACTIVE_EVENT_THRESHOLD = (int) (0.9 * DRAW_RANGE);
+  private static final double ACTIVE_CARD_SHARE = 0.03;
+  private static final int EVENTS_PER_ACTIVATED_CARD = 200;
+
+  /** Exceeds every number of cards, so its multiples reach each card once. */
+  private static final long SCATTERING_PRIME = 2_654_435_761L;
+
+  private final boolean hasActiveCards;
   private final Schedule schedule;
   private final EventClock clock;
   private final long disorderMillis;
@@ -53,6 +62,7 @@ public final class CardEventGenerator {
     clock = settings.createClock();
     disorderMillis = isPivara ? DISORDER_MILLIS : DISORDER_MILLIS * settings.timeScale();
     cardCount = settings.cardCount();
+    hasActiveCards = settings.kind() == WorkloadKind.HISTORY;
     merchants =
         new Merchants(settings.merchantCount(), isPivara ? 0.8 : 1, settings.hotMerchantShare());
     amounts = new Amounts(settings.seed(), "card");
@@ -96,7 +106,7 @@ public final class CardEventGenerator {
   public int getCardId(long eventId, CardEvent scratch) {
     return isPatternSlot(eventId)
         ? generateEvent(eventId, scratch).cardId
-        : sampleCardId(cardBits.getBits(eventId));
+        : sampleCardId(eventId, cardBits.getBits(eventId));
   }
 
   /** Overwrites and returns {@code event}. */
@@ -107,7 +117,7 @@ public final class CardEventGenerator {
     event.eventId = eventId;
     event.eventTime = Math.max(clock.startMillis(), scheduledMillis - delayMillis);
     event.merchantId = merchants.sampleId(merchantBits.getBits(eventId));
-    event.cardId = sampleCardId(bits);
+    event.cardId = sampleCardId(eventId, bits);
 
     long attributes = attributeBits.getBits(eventId);
     int channelDraw = (char) attributes;
@@ -179,7 +189,16 @@ public final class CardEventGenerator {
         && getScheduledMillis(eventId) != getScheduledMillis(eventId - 1);
   }
 
-  private int sampleCardId(long bits) {
+  /** The workload {@code history} starts with one event for each card, in a scattered order. */
+  private int sampleCardId(long eventId, long bits) {
+    if (hasActiveCards && eventId < cardCount) {
+      return 1 + (int) (eventId * SCATTERING_PRIME % cardCount);
+    }
+    if (hasActiveCards && (char) bits < ACTIVE_EVENT_THRESHOLD) {
+      int activeIndex =
+          AliasTable.scaleHighHalf(bits, (int) Math.ceil(ACTIVE_CARD_SHARE * cardCount));
+      return 1 + (int) ((eventId / EVENTS_PER_ACTIVATED_CARD + activeIndex) % cardCount);
+    }
     return 1 + AliasTable.scaleHighHalf(bits, cardCount);
   }
 

@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The benchmark workloads. */
 public enum WorkloadKind {
   MAIN("merchant-risk"),
+  HISTORY("card-history"),
   PIVARA("pivara"),
   SEQUENCE("sequence"),
   VELOCITY("card-velocity");

@@ -106,7 +106,7 @@ public final class EngineBenchmark {
             switch (kind) {
               case PIVARA -> 1;
               case VELOCITY -> 60;
-              case MAIN, SEQUENCE -> 360;
+              case MAIN, HISTORY, SEQUENCE -> 360;
             },
             start,
             Integer.getInteger("sealflow.sealIntervalMillis", isPivara ? 1000 : 100),
