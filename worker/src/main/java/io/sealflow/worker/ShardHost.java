@@ -529,7 +529,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return action.getAsBoolean();
     } catch (UncheckedIOException e) {
       throw e;
-    } catch (CorruptFileException e) {
+    } catch (CorruptFileException | InternalError e) {
+      // The JVM reports an unreadable page of a mapped file as an InternalError.
       if (state instanceof Restoring restoring && restoring.restoration().isInheriting()) {
         LOGGER.warn("{} inherits its state again: {}", context.getDescription(), e.getMessage());
         new Predecessors(context, pipeline, finalCheckpoints).discardCorruptCheckpoints();

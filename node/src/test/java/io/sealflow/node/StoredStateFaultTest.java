@@ -1,0 +1,172 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkBatch;
+import io.sealflow.client.SinkConsumer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.worker.WorkerSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A deduplication whose state is several times the workers' memory, on faulty disks. */
+class StoredStateFaultTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final long RESERVE_BYTES = 256 << 20;
+  private static final int ID_COUNT = 20_000;
+  private static final String DOWNLOADS = "sealflow_shard_checkpoint_downloads_total";
+  private static final String PIPELINE =
+      """
+      pipeline: stored
+      sources:
+        events:
+          fields: {id: int64, time: timestamp}
+          derived: {second: "window(time, '1s')"}
+          seal: [second]
+          session_timeout: never
+      components:
+        unique: {type: deduplicate, input: events, by: [id], order_by: [time], release: prefix}
+        unique_counts: {type: aggregate, input: unique, by: [second], compute: {total: count(*)}}
+        counts: {type: aggregate, input: events, by: [second], compute: {total: count(*)}}
+      sinks: [unique_counts, counts]
+      """;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SealflowClient client =
+      new AssembledCluster(
+              simulation,
+              ClusterLayout.DEFAULT.createNodes(),
+              new WorkerSettings(128 << 10, Duration.ofSeconds(1), 1 << 20, 1 << 10, RESERVE_BYTES))
+          .connect(simulation.addClient());
+  private final List<SimulatedNode> workers =
+      simulation.getNodes().stream()
+          .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+          .toList();
+  private final Map<String, SinkConsumer> consumers = new HashMap<>();
+  private final Map<String, Long> totals = new HashMap<>();
+  private Producer producer;
+  private long timeMillis;
+
+  @BeforeEach
+  void fillState() {
+    Bundle bundle = Bundles.create(PIPELINE, Map.of("shards", "1"));
+    await(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    List.of("unique_counts", "counts")
+        .forEach(sink -> consumers.put(sink, await(client.openConsumer(ConsumerOptions.of(sink)))));
+    producer = await(client.openProducer(ProducerOptions.of("events", "0").withTimeout(TIMEOUT)));
+    sendIds(ID_COUNT);
+    assertTotal("unique_counts", ID_COUNT);
+  }
+
+  @Test
+  void workersReopenTheirOwnFilesAfterPowerLosses() {
+    for (int round = 1; round <= 3; round++) {
+      sendIds(ID_COUNT + 5000 * round);
+      workers.forEach(SimulatedNode::losePower);
+      workers.forEach(SimulatedNode::restart);
+    }
+    assertTotal("unique_counts", ID_COUNT + 15_000);
+    assertThat(workers).allMatch(worker -> worker.getMetric(DOWNLOADS) == 0);
+    assertThat(workers).allMatch(worker -> worker.getMetric("sealflow_state_disk_bytes") > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaWithCorruptRunsCopiesACheckpoint(boolean isFooterCorrupt) {
+    SimulatedNode worker = workers.getFirst();
+    worker
+        .getDisk()
+        .getFileSizes()
+        .forEach(
+            (path, size) -> {
+              if (path.contains("/sorted-")) {
+                worker.getDisk().corrupt(path, isFooterCorrupt ? size - 1 : 20);
+              }
+            });
+    worker.restart();
+    sendIds(ID_COUNT + 5000);
+    assertTotal("unique_counts", ID_COUNT + 5000);
+    assertThat(worker.getMetric(DOWNLOADS)).isPositive();
+    workers.getLast().crash();
+    sendIds(ID_COUNT + 10_000);
+    assertTotal("unique_counts", ID_COUNT + 10_000);
+  }
+
+  @Test
+  void fullDiskStopsOnlyTheShardThatMustEvict() {
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(RESERVE_BYTES));
+    sendIds(2 * ID_COUNT);
+    assertTotal("counts", 3 * ID_COUNT);
+    assertThat(await(client.getAdminClient().getStatus()).alarms())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.message().contains("unique") && alarm.message().contains("disk"));
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(4 * RESERVE_BYTES));
+    assertTotal("unique_counts", 2 * ID_COUNT);
+    assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+  }
+
+  /** Sends the ids below {@code endId}, with a seal after each batch. */
+  private void sendIds(int endId) {
+    for (int from = 0; from < endId; from += 1000) {
+      long[] times = new long[1000];
+      Arrays.fill(times, timeMillis);
+      await(
+          producer.sendBatch(
+              Batch.of(
+                  1000,
+                  Column.of(FieldType.INT64, LongStream.range(from, from + 1000).toArray()),
+                  Column.of(FieldType.TIMESTAMP, times))));
+      timeMillis += 1000;
+      await(producer.seal(timeMillis));
+      simulation.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private void assertTotal(String sink, long expectedTotal) {
+    simulation.runUntil(() -> pollTotal(sink) >= expectedTotal, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(pollTotal(sink)).isEqualTo(expectedTotal);
+  }
+
+  private long pollTotal(String sink) {
+    try {
+      for (SinkBatch batch; (batch = consumers.get(sink).poll(Duration.ZERO)) != null; ) {
+        totals.merge(
+            sink,
+            Arrays.stream(batch.getColumn("total").values(), 0, batch.getRowCount()).sum(),
+            Long::sum);
+      }
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException(exception);
+    }
+    return totals.getOrDefault(sink, 0L);
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, TIMEOUT);
+  }
+}
