@@ -119,7 +119,7 @@ and the checker each implement, so a call carries only a range of ids. It has no
 | 251b35ca | 15013, 15015 | Overlapping faults and replacements, the first after an upgrade from a stop | Hold |
 | 251b35ca | 15014 | Single faults and replacements | No verdict: stopped to free the machine |
 | 8abe10c0 | 15016 | Overlapping faults during switches | Holds |
-| 838343da | 15017, 15018, 15022, 15023 | See [the results](../docs/guarantees.md#results) | Hold |
+| 838343da | 15017, 15018, 15022, 15023 | See [the results](audit-runs.md) | Hold |
 
 It also compared the changed tests with those that they replace. Three are less strict:
 
@@ -173,7 +173,7 @@ switch on a busy machine could take a third of the run, which left one round of 
 | 1909ed7c, 12 machines | 16101, 16102 | `record_rate.py` and `audit.py record --replace` at once, as two clusters on the same machines | Hold: 60,000,000 and 529,526 events, 2 and 8 replacements |
 | 2d8809fd, a2511249, 69a5e9b4 | 16011 to 16014 | An upgrade with overlapping faults, `check_rate.py`, and most directed checks | Hold. `check_source_changes` had no verdict, because its working directory was deleted |
 | 36f4750d | 16201 to 16205 | `check_rate.py`, both upgrades, overlapping faults, limits and operations | Hold. `check_storage.py` was stopped before a verdict when ff324d5b landed |
-| ff324d5b | 16301 to 16305; 16401 and 16402 on 12 machines | See [the results](../docs/guarantees.md#results) | Hold |
+| ff324d5b | 16301 to 16305; 16401 and 16402 on 12 machines | See [the results](audit-runs.md) | Hold |
 
 On the machines at 1909ed7c, a plan of 30 steps in 264 s cut a zone off while another lost power, cut links in one direction, and lost, duplicated and
 reordered packets. It cut the power of all machines three times, once while a zone was already down. It erased a zone's disks, and then isolated
