@@ -2,7 +2,7 @@
 
 Found by an independent, model-run test of suspected losses. Case: `sub-millisecond-order`.
 
-**Open.**
+**Fixed** by [microsecond timestamps](timestamp-precision.md), once a new type was allowed. The rest describes the attempts without one.
 
 **Symptom.** Of two trades at +100 us and +900 us, the later one is taken as the first. A `latest` join matches a quote that is 700 us newer than the trade.
 
@@ -36,4 +36,4 @@ Retries were not run. A digest with the remainder would turn a retry whose times
 
 A pipeline that needs the finer order can send it as an `int64` field, and name that second in `order_by`.
 
-**Test.** `system-tests/known-bugs/sub-millisecond-order`, which is expected to fail.
+**Test.** `TimestampPrecisionTest`.

@@ -1,0 +1,41 @@
+# Ties are broken by all fields
+
+## Problem
+
+Records with equal `order_by` keys were ordered by the fields that the component reads, because only those were shipped.
+A threshold on `sum(amount) < 0` applied a withdrawal before the deposit of the same time, and reported an overdraft.
+With `select: {entry_id: entry_id}` it reported none.
+
+## Options
+
+`EngineBenchmark main`, thread CPU in ns per event, alternating, at a load average near 60 on 32 cores:
+
+| Option | ns per event | Shuffled bytes per event |
+|---|---|---|
+| Ship every field that no other determines | 116.0, 122.1, 122.0 | 12.8 |
+| **The same, with `event_id` declared unique** | 76.1, 86.1, 81.4 | 8.3 |
+
+Ordering ties by the unique field alone would ship even less when that field comes late in the schema. It was rejected,
+because the declaration would then change results. As built, a true declaration changes only the cost.
+
+`TieBreakers` walks the schema and skips each field that the gate, `order_by` and the earlier fields determine, by the
+functional dependencies of `UniqueKeys`. That also omits derived fields and the columns of lookups. A union of several
+inputs and a custom component end what is known.
+
+Only ties trust a declaration; no placement or diagnostic does. The sort compares every shipped field, so records that
+still tie are equal for the component, and a false declaration cannot make replicas diverge.
+
+## Replacements
+
+`Task.Input.tieFields` is separate from `fields`. Treating them as read fields would have refused the upgrade of every
+deployment with such a sort, and every added `map` field before one, because waiting rows lack them. Those rows get a
+constant instead, also where the type has changed. Among themselves they keep their order by the other fields, and they may
+tie otherwise with records that arrive after the switch. A plan of earlier rules has no tie fields, and replays as it ran.
+
+`RandomChangeTest` found the expected consequence: a `float64` sum from before an upgrade differs from
+that of a new deployment. For pipelines with tie fields, its upgrade case therefore ends at `V3`.
+
+## Tests
+
+`TieOrderTest`. The oracle compares all fields and knows no dependency, so `PlannedExecutionTest` checks each omission.
+The cluster simulation and the audit each have a threshold whose result depends on an unread id.
