@@ -99,15 +99,14 @@ final class RandomSources {
       String name, String seal, TimeFields times, boolean isKeyOptional) {
     return """
           %s:
-            fields: {id: int64, %s, k: {type: int64, optional: %s}, j: int64, v: int64, s: string, f: float64, o: {type: int64, optional: true}}
+            fields: {id: int64, %s, k: {type: int64, optional: %s}, j: int64, u: {type: int64, unique: %s}, v: int64, s: string, f: float64, o: {type: int64, optional: true}}
             derived: {%s}
             %s
         """
         .formatted(
             name,
             times.sent(),
-            isKeyOptional,
-            times.derived(),
+            isKeyOptional, name.equals("a"), times.derived(),
             seal.isEmpty() ? "" : "seal: " + seal);
   }
 }
