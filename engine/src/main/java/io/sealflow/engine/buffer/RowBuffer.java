@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  */
 public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
 
+  public static final String FILE_PREFIX = "run-";
+
   /** The most rows of one spill, which bounds the duration of the call. */
   private static final int SPILL_ROW_COUNT = 1 << 19;
 
@@ -413,7 +415,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     Set<String> usedNames = new HashSet<>(directory.listNames());
     String name;
     do {
-      name = "run-" + nextFileNumber++;
+      name = FILE_PREFIX + nextFileNumber++;
     } while (usedNames.contains(name));
     return name;
   }

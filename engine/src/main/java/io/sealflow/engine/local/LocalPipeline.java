@@ -264,9 +264,14 @@ public final class LocalPipeline {
 
   /** Returns the number of spill files in use, in the first replicas. */
   public int getSpillFileCount() {
+    return getSpillFiles().size();
+  }
+
+  /** Returns the files of waiting rows and of state, in the first replica of every shard. */
+  public List<String> getSpillFiles() {
     return shards.stream()
-        .mapToInt(shard -> shard.replicas().getFirst().getEngine().getSpillFiles().size())
-        .sum();
+        .flatMap(shard -> shard.replicas().getFirst().getEngine().getSpillFiles().stream())
+        .toList();
   }
 
   private static Map<List<@Nullable Object>, Long> countRows(List<LogEntry> entries) {

@@ -8,6 +8,7 @@ import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.StreamLabel;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.planner.Bundles;
@@ -227,7 +228,9 @@ class PlannedExecutionTest {
                 .findViolations(analysis.pipeline(), sinks))
         .isEmpty();
     assertThat(run.pipeline().getMemoryBudget().getUsedBytes()).isZero();
-    assertThat(run.pipeline().getSpillFileCount()).isZero();
+    // State that no seal frees keeps its files.
+    assertThat(run.pipeline().getSpillFiles())
+        .noneMatch(name -> name.startsWith(RowBuffer.FILE_PREFIX));
   }
 
   /** What has been released must not depend on sharding, spilling, restarts or arrival order. */

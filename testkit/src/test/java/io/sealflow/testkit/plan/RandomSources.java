@@ -106,7 +106,9 @@ final class RandomSources {
         .formatted(
             name,
             times.sent(),
-            isKeyOptional, name.equals("a"), times.derived(),
+            isKeyOptional,
+            name.equals("a"),
+            times.derived(),
             seal.isEmpty() ? "" : "seal: " + seal);
   }
 }

@@ -32,7 +32,7 @@ final class RandomWorkload {
   private final long lagMillis;
   private final List<Tuple> events = new ArrayList<>();
   private int createdCount;
-private SealMap sealed = SealMap.EMPTY;
+  private SealMap sealed = SealMap.EMPTY;
 
   RandomWorkload(Source source, Random random) {
     this(source, random, KEY_COUNT, KEY_COUNT);
@@ -103,7 +103,7 @@ private SealMap sealed = SealMap.EMPTY;
       case "w10", "w70", "w100" ->
           time - Math.floorMod(time, Long.parseLong(field.name().substring(1)));
       case "u" -> (long) Integer.reverse(createdCount++);
-case "k" -> (long) random.nextInt(keyCount);
+      case "k" -> (long) random.nextInt(keyCount);
       case "j", "o" -> (long) random.nextInt(3);
       case "v" -> (long) random.nextInt(-5, 15);
       case "s" -> "s" + random.nextInt(stringCount);
