@@ -2,13 +2,13 @@
 
 **Problem.** A file was known by one hash of its path and contents. One appended line, or a new name, saved all its lines again, and so did the 257th later command.
 
-**Design.** Each name has a catalog of its completely sent files: path, size, a hash of the contents alone, and the creation time. A file is a known one if it starts with those contents, and the known path no longer holds them or is the same file.
+**Design.** Each name has a catalog of its completely sent files: path, size, a hash of the contents alone, and the creation time. A file is a known one if it starts with those contents, and has its path or has been moved from there.
 Its input skips that many lines, and stores the count, so that a repetition has the same numbers. The file is still parsed from its start, which gives CSV its header and rejections their true lines.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| What identifies a moved file? | Its contents, and that its former path has lost them | Inodes change between file systems and with `copytruncate`, and are reused. Contents alone would drop the second of two equal files |
-| How is a moved and grown file found among 45,000? | One pass that copies the hash state at each known size with the right last byte | A hash of the first bytes makes every CSV with a long header a candidate, each with a pass of its own |
+| What identifies a moved file? | Its contents, and one of: the same inode and creation time; the same modification time on another device; a truncated original | Inodes alone are reused. Contents alone would drop the second of two equal files |
+| How is a moved and grown file found among 35,000? | One pass that copies the hash state at each known size with the right last byte | A hash of the first bytes makes every CSV with a long header a candidate, each with a pass of its own |
 | Growth after an interruption | The interrupted input is finished from the prefixes, and the rest is a second input | Continuing it with the present files shifts the numbers of every file after the grown one |
 | What may have been forgotten? | Any unknown file that is as old as the youngest forgotten one | A Bloom filter of paths fills up, and misses moved files |
 | An unterminated last line grows | It is sent again if it was rejected as invalid, as half a JSON record is. Otherwise the command fails | Never sending such a line would lose the last one of most edited files |
@@ -17,6 +17,13 @@ A file without records gets no entry, since a CSV header is a prefix of unrelate
 
 **Earlier releases** stored no sizes. While their inputs are in the history, an unknown file's hash is tried at every line end. A file that they sent and that has since been moved or edited cannot be recognized.
 Refusing every unknown file that is older than the upgrade would catch it, but would also refuse each backfill.
+
+**What failed.** The first version took any file that starts with the contents of a vanished one for that file. An independent, model-run test lost records that way in a spool directory whose records have no unique field. Such a file is now refused.
+The same test found that a fragment of a first record, a rename back and a hard link each hid an edit, and that an interrupted input with an incomplete last line could not be finished. That line is now rejected, and sent with the next ones.
+
+A run on real data of 25aab069 saved every file again. Its inputs were to be told by a null list, but an absent list decodes as empty, and the test had built the record instead of decoding it.
+
+**Open.** With an explicit `--first-sequence`, lines under unused numbers are saved although earlier ones conflict. The gateway refuses those.
 
 **Cost.** The history of a name grows from 0.6 MB to at most 3.5 MB. A grown file is read two more times.
 

@@ -13,6 +13,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
+import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
@@ -182,14 +183,22 @@ final class ProduceCommand implements Callable<Integer> {
     }
     InputSelection selection = selector.findLinesOf(interrupted, numbering);
     if (selection != null) {
-      spec.commandLine()
-          .getErr()
-          .printf(
-              "Finishing the interrupted input first. --first-sequence %d would continue it with the present files.%n",
-              interrupted.firstSequence());
+      spec.commandLine().getErr().println("Finishing the interrupted input first.");
+    }
+    while (selection != null) {
       Input input = beginInput(numbering, selection, interrupted.firstSequence(), producer);
-      completeInput(
-          numbering, input, selection, sendInput(selection, producer, input, sender), producer);
+      try {
+        completeInput(
+            numbering, input, selection, sendInput(selection, producer, input, sender), producer);
+        return;
+      } catch (InputFormatException failure) {
+        // No attempt has passed this part, so a longer one, which may close a quote, shifts no
+        // line.
+        selection = selector.extendPart(selection, sender.getCurrentPartIndex());
+        if (selection == null) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -45,6 +45,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long legacySequenceCount;
   private long endSequence = Long.MAX_VALUE;
   private long skippedLineCount;
+  private long incompleteLine = Long.MAX_VALUE;
   private long lastLine;
   private long lastInvalidLine = -1;
   private long savedCount;
@@ -97,6 +98,13 @@ public final class RecordSender implements Consumer<ParsedRows> {
     skippedLineCount = lineCount;
   }
 
+  /**
+   * Rejects a record from {@code line} on, counted after the skipped ones, unless it is a retry.
+   */
+  public void setIncompleteLine(long line) {
+    incompleteLine = Math.max(line, previousLastSequence - firstSequence + 2);
+  }
+
   @Override
   public void accept(ParsedRows input) {
     ParsedRows parsed = input.skipLines(skippedLineCount);
@@ -111,7 +119,10 @@ public final class RecordSender implements Consumer<ParsedRows> {
             .rejectSurplusRowsAfter(legacySequenceCount - firstSequence)
             .rejectRowsAfter(
                 endSequence - firstSequence,
-                "the line was malformed when this input was first sent; send it in a file of its own");
+                "the line was malformed when this input was first sent; send it in a file of its own")
+            .rejectRowsAfter(
+                incompleteLine - 1,
+                "the line was incomplete; it is sent with the file's next lines");
     rows = isInputImmutable ? rejectFormerMisspellings(rows) : rows;
     rows.rejections().forEach(this::handleMalformedRecord);
     if (rows.batch().rowCount() > 0) {

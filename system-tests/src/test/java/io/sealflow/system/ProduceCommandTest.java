@@ -32,6 +32,7 @@ class ProduceCommandTest {
       sources:
         growing: {fields: {id: int64}}
         appended: {fields: {id: int64}}
+        partial: {fields: {id: int64}}
         rejecting: {fields: {id: int64}}
         conflicting: {fields: {id: int64}}
         upgraded: {fields: {id: int64}}
@@ -42,7 +43,7 @@ class ProduceCommandTest {
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [growing, appended, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
+      sinks: [partial, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -57,7 +58,8 @@ class ProduceCommandTest {
             LocalCluster.start(clusterDirectory, new ClusterLayout(1, 3, 3).withSharedNodes()),
             PIPELINE,
             1);
-    for (String sink : List.of("growing", "appended", "rejecting", "conflicting", "upgraded")) {
+    for (String sink :
+        List.of("partial", "growing", "appended", "rejecting", "conflicting", "upgraded")) {
       pipeline
           .client
           .openConsumer(ConsumerOptions.of(sink).withSubscription("test"))
@@ -156,6 +158,22 @@ class ProduceCommandTest {
     assertThat(runProduce("appended", directory).error())
         .contains("a.csv has changed", "--new-input");
     assertThat(readIds("appended")).containsExactly(1L, 2L, 3L, 5L, 6L, 7L, 8L, 9L, 40L);
+  }
+
+  @Test
+  void interruptedInputIsFinishedAfterItsIncompleteLinesHaveGrown() throws Exception {
+    Path json = writeFile("a.jsonl", "{\"id\": 1}\n{\"id\": ");
+    Path quoted = writeFile("b.csv", "id,note\n4,\n5,\"x\n");
+    Path unsent = writeFile("c.csv", "id\n6\n7");
+    assertThat(runProduce("partial", directory).error()).contains("not closed");
+    Files.writeString(json, "2}\n{\"id\": 3}\n", StandardOpenOption.APPEND);
+    Files.writeString(quoted, "y\"\n", StandardOpenOption.APPEND);
+    Files.writeString(unsent, "0\n", StandardOpenOption.APPEND);
+
+    runProduce("partial", directory);
+
+    assertThat(runProduce("partial", directory).output()).startsWith("0 saved");
+    assertThat(readIds("partial")).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 70L);
   }
 
   @Test

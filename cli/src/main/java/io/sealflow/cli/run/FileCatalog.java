@@ -3,7 +3,9 @@ package io.sealflow.cli.run;
 import io.sealflow.protocol.metadata.KnownFiles;
 import io.sealflow.protocol.metadata.KnownFiles.KnownFile;
 import io.sealflow.protocol.wire.RecordCodec;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +34,10 @@ final class FileCatalog {
     Path getPath() {
       return Path.of(URI.create(getUri()));
     }
+
+    boolean isLinkTo(FileSummary other) throws IOException {
+      return Files.isRegularFile(getPath()) && Files.isSameFile(getPath(), other.path());
+    }
   }
 
   private final Map<String, Entry> entriesByUri = new LinkedHashMap<>();
@@ -59,7 +65,7 @@ final class FileCatalog {
   }
 
   boolean mayHaveForgotten(FileSummary file) {
-    return file.creationMillis() <= forgottenMillis;
+    return file.identity().getCreationMillis() <= forgottenMillis;
   }
 
   /** Takes note that files that existed at {@code timeMillis} may have no entry. */
@@ -68,9 +74,12 @@ final class FileCatalog {
   }
 
   /** Gives each entry the path of its file, all at once, since files may have swapped paths. */
-  void moveEntries(Map<Entry, FileSummary> filesByEntry) {
-    for (Entry entry : filesByEntry.keySet()) {
-      entriesByUri.remove(entry.getUri(), entry);
+  void moveEntries(Map<Entry, FileSummary> filesByEntry) throws IOException {
+    for (Map.Entry<Entry, FileSummary> move : filesByEntry.entrySet()) {
+      Entry entry = move.getKey();
+      if (entry.getUri().equals(getUri(move.getValue())) || !entry.isLinkTo(move.getValue())) {
+        entriesByUri.remove(entry.getUri(), entry);
+      }
       replacedEntries.remove(entry);
     }
     filesByEntry.forEach((entry, file) -> addAtPath(file, entry.file));
@@ -82,12 +91,11 @@ final class FileCatalog {
     if (previous != null && (hasGrown || previous.file.contents().equals(file.getContents()))) {
       entriesByUri.remove(previous.getUri());
     }
-    // A time in the future would make every later file count as forgotten.
-    long creationMillis = Math.min(file.creationMillis(), System.currentTimeMillis());
+
     addAtPath(
         file,
         new KnownFile(
-            "", file.getContents(), firstSequence, creationMillis, isLastLineInvalid, false));
+            "", file.getContents(), firstSequence, file.identity(), isLastLineInvalid, false));
   }
 
   /** Returns the stored form, which forgets the oldest files beyond its size limit. */
@@ -95,7 +103,7 @@ final class FileCatalog {
     List<Entry> entries = new ArrayList<>(getEntries());
     entries.sort(
         Comparator.<Entry, Boolean>comparing(usedEntries::contains)
-            .thenComparingLong(entry -> entry.file.creationMillis()));
+            .thenComparingLong(entry -> entry.file.identity().getCreationMillis()));
     Map<String, List<KnownFile>> filesByDirectory = new TreeMap<>();
     long byteCount = 0;
     long maxForgottenMillis = forgottenMillis;
@@ -105,7 +113,10 @@ final class FileCatalog {
       if (byteCount <= MAX_ENCODED_BYTES) {
         filesByDirectory.computeIfAbsent(entry.directory, _ -> new ArrayList<>()).add(entry.file);
       } else {
-        maxForgottenMillis = Math.max(maxForgottenMillis, entry.file.creationMillis());
+        // A time in the future would make every later file count as forgotten.
+        long creationMillis =
+            Math.min(entry.file.identity().getCreationMillis(), System.currentTimeMillis());
+        maxForgottenMillis = Math.max(maxForgottenMillis, creationMillis);
       }
     }
     return new KnownFiles(filesByDirectory, maxForgottenMillis);
@@ -115,7 +126,9 @@ final class FileCatalog {
     String uri = getUri(file);
     int nameIndex = uri.lastIndexOf('/') + 1;
     Entry entry =
-        new Entry(uri.substring(0, nameIndex), known.withName(uri.substring(nameIndex), false));
+        new Entry(
+            uri.substring(0, nameIndex),
+            known.withLocation(uri.substring(nameIndex), file.identity(), false));
     addEntry(entry);
     usedEntries.add(entry);
   }
@@ -124,7 +137,9 @@ final class FileCatalog {
     Entry replaced = entry.file.isReplaced() ? entry : entriesByUri.put(entry.getUri(), entry);
     if (replaced != null) {
       replacedEntries.add(
-          new Entry(replaced.directory, replaced.file.withName(replaced.file.name(), true)));
+          new Entry(
+              replaced.directory,
+              replaced.file.withLocation(replaced.file.name(), replaced.file.identity(), true)));
     }
   }
 

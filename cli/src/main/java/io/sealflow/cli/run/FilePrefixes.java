@@ -153,7 +153,7 @@ final class FilePrefixes {
               file.path(),
               file.realPath(),
               file.fileKey(),
-              file.creationMillis(),
+              file.identity(),
               size,
               lastByte,
               hashes);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealflow.protocol.metadata.KnownFiles.Contents;
+import io.sealflow.protocol.metadata.KnownFiles.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
@@ -25,13 +26,12 @@ import java.util.stream.LongStream;
  *
  * @param path as the user has named it
  * @param fileKey equal for all hard links to the file
- * @param creationMillis the earlier of its times of creation and of modification
  */
 record FileSummary(
     Path path,
     Path realPath,
     Object fileKey,
-    long creationMillis,
+    Identity identity,
     long size,
     int lastByte,
     List<ByteBuffer> partHashes) {
@@ -49,7 +49,11 @@ record FileSummary(
           file,
           realPath,
           Objects.requireNonNullElse(attributes.fileKey(), realPath),
-          Math.min(attributes.creationTime().toMillis(), attributes.lastModifiedTime().toMillis()),
+          new Identity(
+              (Long) Files.getAttribute(file, "unix:dev"),
+              (Long) Files.getAttribute(file, "unix:ino"),
+              attributes.creationTime().toMillis(),
+              attributes.lastModifiedTime().toMillis()),
           size,
           size == 0 ? '\n' : readByte(channel, size - 1),
           LongStream.range(0, Math.ceilDiv(size, PART_BYTES))

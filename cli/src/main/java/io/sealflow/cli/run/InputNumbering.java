@@ -74,7 +74,7 @@ public final class InputNumbering {
               true,
               0,
               List.of(),
-              new FileSet(List.of(), skipped, false, null)));
+              new FileSet(List.of(), skipped, false, false, List.of())));
     }
   }
 
@@ -158,7 +158,8 @@ public final class InputNumbering {
           addAttempt(inputs.get(index), attempt)
               .withEndSequence(findEndSequence(index, attempt.firstSequence()));
       if (input.files() == null && files != null) {
-        input = changeFiles(input, new FileSet(files.sent(), files.skipped(), true, null));
+        input =
+            changeFiles(input, new FileSet(files.sent(), files.skipped(), true, false, List.of()));
       }
       inputs.set(index, input);
       if (!input.isComplete()) {
@@ -198,7 +199,7 @@ public final class InputNumbering {
       InputSelection.Part part = selection.parts().get(index);
       FileSummary file = part.summary();
       boolean hasGrown = part.skippedLineCount() > 0;
-      // A file without records would be a prefix of unrelated ones.
+      // A header, or the start of a first record, would be a prefix of unrelated files.
       if (file != null
           && (hasGrown || lastRecords.get(index) != LastRecord.ABSENT)
           && (!input.isComplete()
@@ -233,11 +234,12 @@ public final class InputNumbering {
     int index = findIndex(input.fingerprint(), input.firstSequence());
     Input complete = changeInput(inputs.get(index), true, inputs.get(index).attempts());
     FileSet files = complete.files();
-    if (files != null && files.parts() != null) {
+    if (files != null && files.usesKnownFiles()) {
       List<FilePart> grownParts =
           files.parts().stream().filter(part -> part.skippedLineCount() > 0).toList();
       complete =
-          changeFiles(complete, new FileSet(files.sent(), files.skipped(), false, grownParts));
+          changeFiles(
+              complete, new FileSet(files.sent(), files.skipped(), false, true, grownParts));
     }
     inputs.set(index, complete);
     storeHistory();

@@ -32,8 +32,10 @@ public record InputSelection(@Nullable Long fingerprint, List<Part> parts) {
     }
 
     /** Reading fails where a file differs from its summary. */
-    InputStream openStream() throws IOException {
-      return summary == null ? InputFiles.openFile(path) : new VerifiedFileStream(summary);
+    InputStream openStream(boolean isLastLineIncomplete) throws IOException {
+      return summary == null
+          ? InputFiles.openFile(path)
+          : new VerifiedFileStream(summary, isLastLineIncomplete);
     }
   }
 
@@ -53,6 +55,7 @@ public record InputSelection(@Nullable Long fingerprint, List<Part> parts) {
             parts.stream().map(part -> part.getFile().getFingerprint()).toList(),
             List.of(),
             false,
+            true,
             parts.stream()
                 .map(
                     part ->

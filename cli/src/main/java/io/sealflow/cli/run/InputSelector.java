@@ -94,6 +94,7 @@ public final class InputSelector {
             .toList();
     for (Input input : candidates) {
       if (Objects.equals(input.fingerprint(), all.fingerprint())) {
+        new FileMatcher(numbering.getCatalog(), Long.MAX_VALUE, files).updateCatalog();
         return input.files() == null ? all : selectRepetition(input);
       }
     }
@@ -139,7 +140,7 @@ public final class InputSelector {
                 .findFirst()
                 .orElse(null);
       }
-      if (prefix == null || FilePrefixes.endsWithinLine(prefix)) {
+      if (prefix == null) {
         return null;
       }
       usedPaths.add(prefix.realPath());
@@ -150,6 +151,20 @@ public final class InputSelector {
     }
     new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files).updateCatalog();
     return new InputSelection(interrupted.fingerprint(), parts);
+  }
+
+  /** Returns {@code selection} with all of the file at {@code index}, or null if it had that. */
+  public @Nullable InputSelection extendPart(InputSelection selection, int index) {
+    List<Part> parts = new ArrayList<>(selection.parts());
+    FileSummary prefix = parts.get(index).getFile();
+    for (FileSummary file : files) {
+      if (file.realPath().equals(prefix.realPath()) && file.size() > prefix.size()) {
+        parts.set(index, new Part(file, parts.get(index).skippedLineCount()));
+        return new InputSelection(
+            FileSummary.computeFingerprint(parts.stream().map(Part::getFile).toList()), parts);
+      }
+    }
+    return null;
   }
 
   private InputSelection selectRepetition(Input input) {

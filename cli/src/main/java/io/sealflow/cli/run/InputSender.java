@@ -33,6 +33,7 @@ public final class InputSender {
 
   /** The outcome of the last record of a file. */
   public enum LastRecord {
+    /** The file has no record, or nothing of it is saved and its last line may be incomplete. */
     ABSENT,
     VALID,
     INVALID
@@ -44,6 +45,7 @@ public final class InputSender {
   private final AtomicLong savedCount = new AtomicLong();
   private final AtomicLong duplicateCount = new AtomicLong();
   private final AtomicLong lastProgressNanos = new AtomicLong();
+  private volatile int currentPartIndex;
   private volatile boolean hasConflict;
   private volatile boolean requiresValidHeader;
   private volatile boolean isInputImmutable;
@@ -118,18 +120,26 @@ public final class InputSender {
         String name = part.path().toString();
         RecordSender sender =
             createSender(name, part.skippedLineCount(), producer, limited, sequence);
+        currentPartIndex = index;
+        boolean isLastLineIncomplete =
+            part.summary() != null && FilePrefixes.endsWithinLine(part.summary());
+        if (isLastLineIncomplete) {
+          sender.setIncompleteLine(
+              FilePrefixes.countLineBreaks(part.getFile()) + 1 - part.skippedLineCount());
+        }
         boolean isLast = index == files.size() - 1;
         BooleanSupplier precedesRetry =
             () -> !isLast && sender.getNextSequence() <= lastUsedSequence;
         sendRecords(
             name,
             new IdlePollingStream(
-                part.openStream(), () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
+                part.openStream(isLastLineIncomplete),
+                () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
             getInputSchema(producer, sequence),
             CompletableFuture.completedFuture(sender),
             0);
         boolean hasRecords = sender.getNextSequence() > sequence;
-        lastRecords.add(() -> hasRecords ? getLastRecord(sender) : LastRecord.ABSENT);
+        lastRecords.add(() -> hasRecords ? getLastRecord(part, sender) : LastRecord.ABSENT);
         sequence = sender.getNextSequence();
         unfinished.add(sender);
         while (!unfinished.isEmpty()
@@ -144,7 +154,17 @@ public final class InputSender {
     return lastRecords.stream().map(Supplier::get).toList();
   }
 
-  private static LastRecord getLastRecord(RecordSender sender) {
+  /** Returns the index of the part that {@link #sendFiles} has started last. */
+  public int getCurrentPartIndex() {
+    return currentPartIndex;
+  }
+
+  private static LastRecord getLastRecord(InputSelection.Part part, RecordSender sender) {
+    if (part.summary() != null
+        && part.skippedLineCount() + sender.getSavedCount() + sender.getDuplicateCount() == 0
+        && !part.summary().getContents().endsWithLineBreak()) {
+      return LastRecord.ABSENT;
+    }
     return sender.isLastRecordInvalid() ? LastRecord.INVALID : LastRecord.VALID;
   }
 

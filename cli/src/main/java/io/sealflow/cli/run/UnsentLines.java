@@ -139,11 +139,12 @@ final class UnsentLines {
   /** Returns what an earlier release has sent of a file that the catalog lacks, or null. */
   private @Nullable FileSummary findLegacyPrefix(FileSummary file, FileMatcher matcher)
       throws IOException {
-    if (matcher.replacesUnmatchedFile(file)) {
-      throw createRefusal(file, "has changed since it was sent, and not only by appended lines");
-    }
-    if (legacyFiles.containsKey(file.getFingerprint())) {
+    if (catalog.findEntry(file) == null && legacyFiles.containsKey(file.getFingerprint())) {
       return file;
+    }
+    String ambiguity = matcher.findAmbiguity(file);
+    if (ambiguity != null) {
+      throw createRefusal(file, ambiguity);
     }
     // An earlier release has numbered all lines of a grown file.
     List<FileSummary> prefixes =

@@ -15,10 +15,15 @@ final class VerifiedFileStream extends InputStream {
   private final Path file;
   private final FileSummary summary;
   private final InputStream input;
+
+  /** Whether the caller knows that the file has continued its last line. */
+  private final boolean isLastLineIncomplete;
+
   private ByteArrayInputStream part = new ByteArrayInputStream(new byte[0]);
   private long verifiedBytes;
 
-  VerifiedFileStream(FileSummary summary) throws IOException {
+  VerifiedFileStream(FileSummary summary, boolean isLastLineIncomplete) throws IOException {
+    this.isLastLineIncomplete = isLastLineIncomplete;
     file = summary.path();
     this.summary = summary;
     input = InputFiles.openFile(file);
@@ -56,7 +61,7 @@ final class VerifiedFileStream extends InputStream {
           summary.partHashes().get((int) (verifiedBytes / FileSummary.PART_BYTES));
       if (input.readNBytes(bytes, 0, bytes.length) < bytes.length
           || !ByteBuffer.wrap(FileSummary.createDigest().digest(bytes)).equals(expectedHash)
-          || endsWithinLine(bytes)) {
+          || (!isLastLineIncomplete && endsWithinLine(bytes))) {
         throw createChangedException();
       }
       verifiedBytes += bytes.length;

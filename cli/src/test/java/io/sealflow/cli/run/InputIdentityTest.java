@@ -24,7 +24,7 @@ class InputIdentityTest {
     FileSummary summary = FileSummary.summarizeFile(file);
     Files.writeString(file, changedText);
 
-    try (InputStream input = new VerifiedFileStream(summary)) {
+    try (InputStream input = new VerifiedFileStream(summary, false)) {
       assertThatThrownBy(input::read).hasMessageContaining("has changed");
     }
   }
@@ -38,7 +38,7 @@ class InputIdentityTest {
     FileSummary summary = FileSummary.summarizeFile(file);
     Files.writeString(file, text + "2\n");
 
-    try (InputStream input = new VerifiedFileStream(summary)) {
+    try (InputStream input = new VerifiedFileStream(summary, false)) {
       assertThat(Arrays.mismatch(input.readAllBytes(), expected)).isEqualTo(-1);
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.cli.run.InputSender.LastRecord;
+import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
@@ -54,8 +55,7 @@ class InputSelectionTest {
       } else if (action < 6) {
         sendDirectory(null, random.nextBoolean() ? ALL_LINES : random.nextInt(4));
       } else if (!Files.exists(other)) {
-        Files.copy(file, other);
-        Files.delete(file);
+        Files.move(file, other);
       }
     }
     sendDirectory(null, ALL_LINES);
@@ -88,17 +88,59 @@ class InputSelectionTest {
   }
 
   @Test
+  void newFileThatStartsLikeADeletedOneIsRefused() throws IOException {
+    Path deleted = writeFile("a", "1\n");
+    Path added = writeFile("b", "1\n2\n");
+    sendFiles(deleted);
+    Files.delete(deleted);
+
+    assertThatThrownBy(() -> sendFiles(added))
+        .hasMessageContainingAll("may be a copy", "--new-input");
+  }
+
+  @Test
+  void copyOfATruncatedFileContinuesIt() throws IOException {
+    sendFiles(writeFile("log", "1\n"));
+
+    sendFiles(writeFile("log.1", "1\n2\n"), writeFile("log", "3\n"));
+
+    assertThat(savedLines).containsExactly("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moved", "moved back", "linked"})
+  void editIsRefusedAfterTheFileHasHadAnotherPath(String change) throws IOException {
+    Path file = writeFile("a", "1\n2\n");
+    Path other = directory.resolve("b");
+    sendFiles(file);
+    switch (change) {
+      case "moved" -> Files.writeString(Files.move(file, other), "2\n");
+      case "moved back" -> {
+        sendFiles(Files.move(file, other));
+        sendFiles(Files.move(other, file));
+      }
+      default -> sendFiles(Files.createLink(other, file));
+    }
+    Path edited =
+        Files.exists(file)
+            ? Files.move(writeFile("c", "2\n"), file, StandardCopyOption.REPLACE_EXISTING)
+            : other;
+
+    assertThatThrownBy(() -> sendFiles(edited)).hasMessageContaining("has changed");
+  }
+
+  @Test
   void linksAreOneFileAndACopyIsAnother() throws IOException {
     Path file = writeFile("a", "1\n");
     Path hardLink = Files.createLink(directory.resolve("b"), file);
     sendFiles(file, hardLink, Files.createSymbolicLink(directory.resolve("c"), file));
     sendFiles(hardLink);
     sendFiles(file);
-    Files.delete(file);
-    sendFiles(hardLink);
     assertThat(savedLines).hasSize(1);
 
     sendFiles(Files.copy(hardLink, directory.resolve("d")));
+    Files.delete(file);
+    sendFiles(hardLink);
 
     assertThat(savedLines).hasSize(2);
   }
@@ -186,9 +228,7 @@ class InputSelectionTest {
     long grown = FileSummary.summarizeFile(writeFile("a", "1\n")).getFingerprint();
     long skipped = FileSummary.summarizeFile(writeFile("b", "2")).getFingerprint();
     setLegacyHistory(
-        2,
-        new Input(
-            7L, 1, true, 0, List.of(), new FileSet(List.of(grown), List.of(skipped), false, null)));
+        2, new Input(7L, 1, true, 0, List.of(), decodeReleasedFileSet(grown, skipped)));
 
     sendFiles(writeFile("a", "1\n3\n"), writeFile("b", "2\n4\n"));
 
@@ -240,6 +280,13 @@ class InputSelectionTest {
         .hasMessageContaining("--new-input");
   }
 
+  private static FileSet decodeReleasedFileSet(long sent, long skipped) {
+    RecordCodec<FileSet> codec = RecordCodec.of(FileSet.class);
+    byte[] bytes =
+        codec.encode(new FileSet(List.of(sent), List.of(skipped), false, true, List.of()));
+    return codec.decode(new WireReader(bytes), 3);
+  }
+
   private Path writeFile(String name, String text) throws IOException {
     return Files.writeString(directory.resolve(name), text);
   }
@@ -289,7 +336,7 @@ class InputSelectionTest {
             selection.fingerprint(), selection.getFileSet(), firstSequence, 0, attempt);
     int sequence = (int) firstSequence;
     for (InputSelection.Part part : selection.parts()) {
-      try (var stream = part.openStream()) {
+      try (var stream = part.openStream(false)) {
         for (String line :
             new String(stream.readAllBytes()).lines().skip(part.skippedLineCount()).toList()) {
           if (sequence - firstSequence == maxLineCount) {

@@ -28,11 +28,31 @@ public record KnownFiles(Map<String, List<KnownFile>> filesByDirectory, long for
   }
 
   /**
+   * What a file system tells of a file, apart from its path and its contents.
+   *
+   * @param birthMillis equals {@code modifiedMillis} where the system stores no such time
+   */
+  public record Identity(long device, long inode, long birthMillis, long modifiedMillis) {
+    /** An inode alone may have been reused. */
+    public boolean isSameFile(Identity other) {
+      return inode == other.inode && birthMillis == other.birthMillis;
+    }
+
+    /** A move between file systems creates another file, but keeps the time of modification. */
+    public boolean mayBeMoveOf(Identity original) {
+      return device != original.device && modifiedMillis == original.modifiedMillis;
+    }
+
+    public long getCreationMillis() {
+      return Math.min(birthMillis, modifiedMillis);
+    }
+  }
+
+  /**
    * A file as it was last sent.
    *
    * @param name the last segment of its URI
    * @param firstSequence that of the input that has sent its last lines
-   * @param creationMillis the earlier of its times of creation and of modification
    * @param isLastLineInvalid whether its last record was rejected as invalid
    * @param isReplaced whether another file has taken its path since
    */
@@ -40,12 +60,12 @@ public record KnownFiles(Map<String, List<KnownFile>> filesByDirectory, long for
       String name,
       Contents contents,
       long firstSequence,
-      long creationMillis,
+      Identity identity,
       boolean isLastLineInvalid,
       boolean isReplaced) {
-    public KnownFile withName(String newName, boolean isNowReplaced) {
+    public KnownFile withLocation(String newName, Identity newIdentity, boolean isNowReplaced) {
       return new KnownFile(
-          newName, contents, firstSequence, creationMillis, isLastLineInvalid, isNowReplaced);
+          newName, contents, firstSequence, newIdentity, isLastLineInvalid, isNowReplaced);
     }
   }
 }

@@ -85,7 +85,7 @@ public record ProducerInputs(
 
     /** Returns whether its files are known only by their fingerprints. */
     public boolean precedesKnownFiles() {
-      return files == null ? fingerprint != null : files.parts == null;
+      return files == null ? fingerprint != null : !files.usesKnownFiles;
     }
 
     /** Releases before 25aab069 stored no files, but an input of one file has its fingerprint. */
@@ -97,7 +97,7 @@ public record ProducerInputs(
     }
 
     public List<FilePart> getParts() {
-      return files == null || files.parts == null ? List.of() : files.parts;
+      return files == null ? List.of() : files.parts;
     }
 
     public Input withEndSequence(@Nullable Long sequence) {
@@ -112,14 +112,16 @@ public record ProducerInputs(
    * @param skipped those that an earlier input had sent completely; only release 25aab069 lists
    *     them
    * @param isFromEarlierRelease whether a release that stored no files began the input
+   * @param usesKnownFiles false if a release without {@link KnownFiles} began the input
    * @param parts one for each of {@code sent}; once the input is complete, only those that skip
-   *     lines. Null if a release without {@link KnownFiles} began the input
+   *     lines
    */
   public record FileSet(
       List<Long> sent,
       List<Long> skipped,
       boolean isFromEarlierRelease,
-      @SinceRevision(4) @Nullable List<FilePart> parts) {}
+      @SinceRevision(4) boolean usesKnownFiles,
+      @SinceRevision(4) List<FilePart> parts) {}
 
   /** The lines of one file that an input sends: all of {@code contents} but the first ones. */
   public record FilePart(long pathHash, KnownFiles.Contents contents, long skippedLineCount) {}
