@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import java.util.function.IntSupplier;
 import io.sealflow.client.AdminClient;
 import io.sealflow.model.Pipeline;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -38,6 +39,7 @@ final class PoisonScenario {
   private static final Pattern COMPONENT = Pattern.compile("component '(\\w+)'");
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FAILING_CALL_COUNT = 6;
+ private static final int OPERATIONS_PER_TIMEOUT = 500;
 
   /** The time without faults after which the operator turns to the next remedy. */
   private static final Duration ESCALATION_DELAY = Duration.ofSeconds(20);
@@ -92,12 +94,24 @@ final class PoisonScenario {
     Promise.PROGRESS.require(
         quietRoundCount >= 15,
         () -> "no remedy ends " + run.waitFor("the status", admin.getStatus()).alarms());
-    run.finishInputs();
+    waitUntilBacklogIsSaved();
     List<Tuple> errors = run.waitUntilRead().getRows(Pipeline.ERRORS_SINK);
     run.checkOutputs(
         () -> FallibleComponent.HOOK.set(createOracleHook(errors)),
         () -> FallibleComponent.HOOK.set(this::injectFailure));
     return run.getFaults().getCounts();
+  }
+
+  /** The producers' backlog grows for as long as a shard is stopped, so each part has a timeout. */
+  private void waitUntilBacklogIsSaved() {
+    Workload workload = run.getWorkload();
+    workload.finishInputs();
+    IntSupplier countOperations =
+        () -> workload.findUnresolvedInputs().stream().mapToInt(input -> input.getOperations().size() - input.getFirstUnresolvedIndex()).sum();
+    while (countOperations.getAsInt() > 0) {
+      int remainingCount = Math.max(0, countOperations.getAsInt() - OPERATIONS_PER_TIMEOUT);
+      run.waitUntil("the producers' outcomes", () -> countOperations.getAsInt() <= remainingCount);
+    }
   }
 
   /** Calls {@code listener} for every decision on every node. */
