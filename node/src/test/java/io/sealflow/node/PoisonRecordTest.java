@@ -114,7 +114,7 @@ class PoisonRecordTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
   }
 
-  /** The rows before the two records end just after an entry of the output log. */
+  /** The first run stores an entry whose rows a restored run still buffers at the records. */
   @ParameterizedTest
   @EnumSource(names = {"SEAL", "ORDER"})
   void adjacentRecordsAfterStoredOutputCanBothBeSkipped(Placement placement) {
@@ -122,7 +122,7 @@ class PoisonRecordTest extends PoisonFixture {
     sendHour(0);
     REMAINING_FAILURES.set(Integer.MAX_VALUE);
     BatchBuilder events = new BatchBuilder(producer.getSchema());
-    LongStream.concat(LongStream.range(-830, 0), LongStream.of(250, 251))
+    LongStream.concat(LongStream.range(-1300, 0), LongStream.of(250, 251))
         .forEach(id -> events.addRow(List.of(HOUR, id)));
     await(producer.sendBatch(events.build()));
     await(producer.seal(2 * HOUR));
@@ -134,7 +134,7 @@ class PoisonRecordTest extends PoisonFixture {
     }
 
     assertThat(getAlarms()).isEmpty();
-    assertThat(readColumn("subject.out", "id").size()).isEqualTo(8400);
+    assertThat(readColumn("subject.out", "id").size()).isEqualTo(13_100);
     assertThat(readColumn("errors", "code")).hasSize(2);
   }
 

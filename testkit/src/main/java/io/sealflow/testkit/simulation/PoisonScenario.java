@@ -1,6 +1,5 @@
 package io.sealflow.testkit.simulation;
 
-import java.util.function.IntSupplier;
 import io.sealflow.client.AdminClient;
 import io.sealflow.model.Pipeline;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -39,7 +39,7 @@ final class PoisonScenario {
   private static final Pattern COMPONENT = Pattern.compile("component '(\\w+)'");
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FAILING_CALL_COUNT = 6;
- private static final int OPERATIONS_PER_TIMEOUT = 500;
+  private static final int OPERATIONS_PER_TIMEOUT = 500;
 
   /** The time without faults after which the operator turns to the next remedy. */
   private static final Duration ESCALATION_DELAY = Duration.ofSeconds(20);
@@ -107,7 +107,10 @@ final class PoisonScenario {
     Workload workload = run.getWorkload();
     workload.finishInputs();
     IntSupplier countOperations =
-        () -> workload.findUnresolvedInputs().stream().mapToInt(input -> input.getOperations().size() - input.getFirstUnresolvedIndex()).sum();
+        () ->
+            workload.findUnresolvedInputs().stream()
+                .mapToInt(input -> input.getOperations().size() - input.getFirstUnresolvedIndex())
+                .sum();
     while (countOperations.getAsInt() > 0) {
       int remainingCount = Math.max(0, countOperations.getAsInt() - OPERATIONS_PER_TIMEOUT);
       run.waitUntil("the producers' outcomes", () -> countOperations.getAsInt() <= remainingCount);
