@@ -63,7 +63,8 @@ class Gateway:
                 connection.request(method, path, body)
                 response = connection.getresponse()
                 content = response.read()
-                if b'"rejected"' in content or response.status != 503:
+                needs_retry = response.status == 503 or b"cluster accept-cursors" in content
+                if b'"rejected"' in content or not needs_retry:
                     return content, response
             except (OSError, http.client.HTTPException):
                 pass
