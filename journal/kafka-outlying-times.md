@@ -21,3 +21,6 @@ The import seals after each slice instead of using `AutoSeal.EVENT_TIME`, becaus
 - Created topics had the brokers' default of one replica, and a power loss dropped 10 of 20 dead letters. They now copy the user's topic.
 - Any offset metadata was parsed as a label, so another tool's text could look like a recreated topic. A label must now match its format.
 - `max.poll.records=100000` let a compressed backlog exhaust a heap of 256 MiB. A round now joins small polls up to 16 MiB. The effect on throughput was not measured.
+
+An independent, model-run test found that a restart forgot an unconfirmed jump, so the windows before a partition's last record stayed open. The
+committed offset's label now holds it. Committing the offset before that record instead was rejected: dead letters after it would be written twice.

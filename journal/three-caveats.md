@@ -13,6 +13,9 @@ A model-run review found three places where the manual of release `25aab069` exc
 The time is that of the deletion, less the sink's `retention`. The report can be a false alarm: if a deleted prefix ends before later records, and at no
 sampled offset, the controllers do not know whether it had rows.
 
+An independent, model-run test found a gap: an export to a recreated topic continued the old subscription's commit, and so did not count as a new reader.
+It now discards that commit, after the same check.
+
 ## A cancelled command deleted records
 
 A new `retention` applied at the start of its replacement, so that it could [free a full journal](bug-retention-at-full-journal.md). No shard reads

@@ -51,6 +51,16 @@ public final class ConfirmedEventTime {
     trackTimes(countedTimes, nowMillis);
   }
 
+  /** Returns the time of the last event if that was a jump, and otherwise {@link SealMap#OPEN}. */
+  public long getJumpTime() {
+    return jumpTime;
+  }
+
+  /** Continues after an event for which {@link #getJumpTime} has returned {@code time}. */
+  public void restoreJumpTime(long time) {
+    jumpTime = time;
+  }
+
   public boolean hasUnconfirmedJump() {
     return jumpTime != SealMap.OPEN;
   }

@@ -54,11 +54,12 @@ class KafkaExportTest {
         literal: {fields: {text: string}}
         keys: {fields: {text: string}}
         truncated: {fields: {text: string}}
+        recreated: {fields: {text: string}}
       components:
         numbered: {type: sequence, input: keys, by: [text]}
         restricted: {type: sequence, input: texts}
       sinks: [contested, shared, orphaned, upgraded, restricted, numbered, batched,
-        log, log-a, truncated, pending, literal]
+        log, log-a, truncated, recreated, pending, literal]
       """;
 
   @TempDir static Path directory;
@@ -127,6 +128,21 @@ class KafkaExportTest {
     assertThat(exportRecords(broker, "truncated", 2))
         .map(ConsumerRecord::value)
         .containsExactlyInAnyOrder("{\"text\":\"retained\"}", "{\"text\":\"later\"}");
+  }
+
+  @Test
+  void recreatedTopicGetsAllRecordsAgain() throws Exception {
+    openSubscription("recreated", "test").close();
+    sendTexts("recreated", List.of("first"));
+    exportRecords(broker, "recreated", 1);
+    sendTexts("recreated", List.of("second"));
+    // This start commits the cursor after the first record.
+    exportRecords(broker, "recreated", 2);
+    broker.deleteTopic("recreated");
+    broker.deleteTopic("recreated.sealflow-cursor");
+    broker.createTopic("recreated", 1);
+
+    assertThat(exportRecords(broker, "recreated", 2)).hasSize(2);
   }
 
   @Test

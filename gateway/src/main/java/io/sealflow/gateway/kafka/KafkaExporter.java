@@ -2,7 +2,6 @@ package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
-import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
@@ -94,13 +93,19 @@ public final class KafkaExporter {
       } else if (storedCount != null) {
         partitionCount = Math.min(partitionCount, storedCount);
       }
+    } else if (start == null) {
+      discardEarlierCommit(subscription.getName());
     }
     ConsumerOptions options =
         ConsumerOptions.of(sink)
             .withSubscription(subscription.getName())
             .withCursor(start == null ? null : start.cursor());
     try (SinkConsumer consumer = client.openConsumer(options).get()) {
-      checkMissedRecords(consumer, subscription.getName());
+      if (consumer.getMissedRecords() != null && !acceptsMissedRecords) {
+        // It has no commit, and would retain all later records.
+        client.getAdminClient().deleteSubscription(sink, subscription.getName()).get();
+        throw createIncompleteTopicError(consumer);
+      }
       if (start != null && storedCount == null) {
         subscription.deletePredecessor(positions);
       }
@@ -113,17 +118,25 @@ public final class KafkaExporter {
     }
   }
 
-  /** The readers of the topic could not learn of the gap. */
-  private void checkMissedRecords(SinkConsumer consumer, String subscription)
+  /** An empty topic without a cursor starts anew, also if a deleted one had the same name. */
+  private void discardEarlierCommit(String subscription)
       throws InterruptedException, ExecutionException {
-    MissedRecords missed = consumer.getMissedRecords();
-    if (missed != null && !acceptsMissedRecords) {
-      // It has no commit, and would retain all later records.
-      client.getAdminClient().deleteSubscription(sink, subscription).get();
-      throw new IllegalArgumentException(
-          "the topic '%s' would be incomplete: %s. To export the remaining records, pass --accept-missed-records once"
-              .formatted(topic, missed));
+    if (client.getAdminClient().findCommittedCursor(sink, subscription).get().isEmpty()) {
+      return;
     }
+    try (SinkConsumer reader = client.openConsumer(ConsumerOptions.of(sink)).get()) {
+      if (reader.getMissedRecords() != null && !acceptsMissedRecords) {
+        throw createIncompleteTopicError(reader);
+      }
+    }
+    client.getAdminClient().deleteSubscription(sink, subscription).get();
+  }
+
+  /** The readers of the topic could not learn of the gap. */
+  private IllegalArgumentException createIncompleteTopicError(SinkConsumer consumer) {
+    return new IllegalArgumentException(
+        "the topic '%s' would be incomplete: %s. To export the remaining records, pass --accept-missed-records once"
+            .formatted(topic, consumer.getMissedRecords()));
   }
 
   private void throwMissingCursor(Cursor committed) {

@@ -268,7 +268,10 @@ public final class KafkaImporter {
             offsets.put(
                 partition,
                 identity.labelOffset(
-                    target.getPosition(), getSource(), target.getLastSavedSequence())));
+                    target.getPosition(),
+                    getSource(),
+                    target.getLastSavedSequence(),
+                    target.getJumpTime())));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

@@ -1,6 +1,7 @@
 package io.sealflow.gateway.kafka;
 
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,23 +14,26 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param source that of the import; empty also if an earlier release has set the offset
  * @param lastSequence the producer's last sequence number before the offset; {@link
  *     ProducerState#NO_SEQUENCE} also if such a program or an earlier release has set it
+ * @param jumpTime the unconfirmed jump in event time before the offset, or {@link SealMap#OPEN}
  */
-record OffsetLabel(String topicId, String source, long lastSequence) {
+record OffsetLabel(String topicId, String source, long lastSequence, long jumpTime) {
   /** A topic id is 128 bits in Base64, so its last character holds only two bits. */
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18}))?");
+          "(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18})(?:@(?<jump>-?\\d{1,19}))?)?");
 
   static OffsetLabel parse(OffsetAndMetadata committed) {
     Matcher label = FORMAT.matcher(committed.metadata());
     if (!label.matches()) {
-      return new OffsetLabel("", "", ProducerState.NO_SEQUENCE);
+      return new OffsetLabel("", "", ProducerState.NO_SEQUENCE, SealMap.OPEN);
     }
     String sequence = label.group("sequence");
+    String jump = label.group("jump");
     return new OffsetLabel(
         label.group("topicId"),
         Objects.requireNonNullElse(label.group("source"), ""),
-        sequence == null ? ProducerState.NO_SEQUENCE : Long.parseLong(sequence));
+        sequence == null ? ProducerState.NO_SEQUENCE : Long.parseLong(sequence),
+        jump == null ? SealMap.OPEN : Long.parseLong(jump));
   }
 
   /** Returns whether another program or an earlier release has set {@code committed}. */
@@ -40,6 +44,13 @@ record OffsetLabel(String topicId, String source, long lastSequence) {
 
   OffsetAndMetadata attachTo(OffsetAndMetadata position) {
     return new OffsetAndMetadata(
-        position.offset(), position.leaderEpoch(), topicId + "/" + source + ":" + lastSequence);
+        position.offset(),
+        position.leaderEpoch(),
+        topicId
+            + "/"
+            + source
+            + ":"
+            + lastSequence
+            + (jumpTime == SealMap.OPEN ? "" : "@" + jumpTime));
   }
 }

@@ -8,6 +8,7 @@ import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.seal.SealMap;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +56,9 @@ final class PartitionImport {
   /** The position after the records that have their outcome. */
   private OffsetAndMetadata position;
 
+  /** The unconfirmed jump in event time at {@link #position}. */
+  private long jumpTime;
+
   /** Completes when the outstanding slice has its outcomes; null if there is no such slice. */
   private @Nullable CompletableFuture<Void> sliceResult;
 
@@ -73,6 +77,10 @@ final class PartitionImport {
     this.sealer = sealer;
     end = start;
     position = start;
+    jumpTime = OffsetLabel.parse(start).jumpTime();
+    if (sealer != null) {
+      sealer.restoreJumpTime(jumpTime);
+    }
     this.deadLetterTopic = deadLetterTopic;
     this.deadLetters = deadLetters;
     // Offsets take the role of line numbers; line n has the sequence number 1 + n - 1.
@@ -126,6 +134,10 @@ final class PartitionImport {
 
   OffsetAndMetadata getPosition() {
     return needsRecords() ? end : position;
+  }
+
+  long getJumpTime() {
+    return jumpTime;
   }
 
   long getLastSavedSequence() {
@@ -197,6 +209,7 @@ final class PartitionImport {
     sender.collectOutcomes();
     sliceResult = null;
     position = getSentPosition();
+    jumpTime = sealer == null ? SealMap.OPEN : sealer.getJumpTime();
     sliceDeadLetters.forEach(deadLetters);
     sliceDeadLetters.clear();
   }

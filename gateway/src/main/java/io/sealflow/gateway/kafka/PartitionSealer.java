@@ -61,6 +61,16 @@ final class PartitionSealer implements RecordSender.BatchSender {
     return tracking.thenCompose(_ -> advanceSeal());
   }
 
+  long getJumpTime() {
+    return eventTime.getJumpTime();
+  }
+
+  /** Continues the unconfirmed jump of an earlier process, whose timeout starts anew. */
+  void restoreJumpTime(long time) {
+    eventTime.restoreJumpTime(time);
+    lastSendMillis = clock.millis();
+  }
+
   /** Returns whether the timeout has confirmed a jump, so that the partition must seal again. */
   boolean confirmIdleJump(BooleanSupplier isAtEnd) {
     boolean isConfirmed =

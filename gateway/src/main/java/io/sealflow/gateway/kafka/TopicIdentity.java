@@ -53,9 +53,10 @@ final class TopicIdentity {
   }
 
   /** Returns {@code position} as it is committed, with an {@link OffsetLabel} as its metadata. */
-  OffsetAndMetadata labelOffset(OffsetAndMetadata position, String source, long lastSavedSequence) {
+  OffsetAndMetadata labelOffset(
+      OffsetAndMetadata position, String source, long lastSavedSequence, long jumpTime) {
     return new OffsetLabel(
-            id.toString(), source, Math.min(lastSavedSequence, position.offset() - 1))
+            id.toString(), source, Math.min(lastSavedSequence, position.offset() - 1), jumpTime)
         .attachTo(position);
   }
 

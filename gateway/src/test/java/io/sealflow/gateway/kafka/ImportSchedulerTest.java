@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,7 @@ class ImportSchedulerTest {
   private long lastSavedSequence = -1;
   private final List<Long> sealedSeconds = new CopyOnWriteArrayList<>();
   private volatile long clockSeconds = 10_000;
+  private OffsetAndMetadata start = new OffsetAndMetadata(0);
   private long nextOffset;
 
   @ParameterizedTest
@@ -81,6 +83,25 @@ class ImportSchedulerTest {
     reader.updateEndOffsets(Map.of(LAGGING, 2L));
     completeRound(scheduler);
     assertThat(sealedSeconds).containsExactly(95L, 195L);
+  }
+
+  @Test
+  void unconfirmedJumpOutlivesARestart() throws Exception {
+    PartitionImport first = createImport(done, done);
+    importEvent(createScheduler(Map.of(LAGGING, first)), 200);
+    start =
+        new OffsetLabel(new Uuid(1, 1).toString(), "events", 0, first.getJumpTime())
+            .attachTo(first.getPosition());
+    ImportScheduler restarted =
+        new ImportScheduler(reader, Map.of(LAGGING, createImport(done, done)));
+    reader.updateEndOffsets(Map.of(LAGGING, 1L));
+    completeRound(restarted);
+    assertThat(sealedSeconds).isEmpty();
+
+    clockSeconds += PartitionSealer.IDLE_TIMEOUT.toSeconds();
+    completeRound(restarted);
+
+    assertThat(sealedSeconds).containsExactly(195L);
   }
 
   @Test
@@ -217,7 +238,6 @@ class ImportSchedulerTest {
             producer,
             Duration.ofSeconds(5),
             () -> Instant.ofEpochMilli(START_MILLIS).plusSeconds(clockSeconds));
-    return new PartitionImport(
-        producer, sealer, new OffsetAndMetadata(0), "dead", deadLetters::add);
+    return new PartitionImport(producer, sealer, start, "dead", deadLetters::add);
   }
 }

@@ -2,6 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.seal.SealMap;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +14,7 @@ class OffsetLabelTest {
       strings = {"", "reset by ui", "host:9092", "a/b:c", "{\"v\":1}", "payments-consumer-0001"})
   void foreignMetadataIsNoLabel(String metadata) {
     OffsetAndMetadata committed = new OffsetAndMetadata(7, metadata);
-    assertThat(OffsetLabel.parse(committed)).isEqualTo(new OffsetLabel("", "", -1));
+    assertThat(OffsetLabel.parse(committed)).isEqualTo(new OffsetLabel("", "", -1, SealMap.OPEN));
     assertThat(OffsetLabel.lacksSequence(committed)).isTrue();
   }
 
@@ -21,11 +22,12 @@ class OffsetLabelTest {
   @ValueSource(longs = {-1, 0, 1, 2, 1L << 50})
   void labelsOfAllReleasesAreRead(long sequence) {
     String topicId = new Uuid(-77, sequence).toString();
-    OffsetLabel label = new OffsetLabel(topicId, "cards", sequence);
+    OffsetLabel label =
+        new OffsetLabel(topicId, "cards", sequence, sequence == 0 ? SealMap.OPEN : sequence);
     OffsetAndMetadata committed = label.attachTo(new OffsetAndMetadata(7));
     assertThat(OffsetLabel.parse(committed)).isEqualTo(label);
     assertThat(OffsetLabel.lacksSequence(committed)).isFalse();
     assertThat(OffsetLabel.parse(new OffsetAndMetadata(7, topicId)))
-        .isEqualTo(new OffsetLabel(topicId, "", -1));
+        .isEqualTo(new OffsetLabel(topicId, "", -1, SealMap.OPEN));
   }
 }
