@@ -24,7 +24,7 @@ final class StateDigest {
 
   /**
    * Hashes the partition's callbacks so far. It stands for the mutable objects, whose encodings may
-   * differ between replicas.
+   * differ between replicas, and for the maps and lists, which may exceed the memory.
    */
   private final int historyWord;
 
@@ -37,7 +37,7 @@ final class StateDigest {
             .filter(field -> binding.slotNames.contains(field.name()))
             .toList();
     historyWord =
-        binding.mutableObjects.isEmpty()
+        binding.mutableObjects.isEmpty() && binding.collections.isEmpty()
             ? NO_WORD
             : binding.layout.addWord(StateField.INTERNAL_PREFIX + "history");
   }

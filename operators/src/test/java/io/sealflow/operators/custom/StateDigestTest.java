@@ -1,5 +1,6 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.api.MapSlot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -46,6 +47,10 @@ public class StateDigestTest {
         ObjectSlot<String> slot = configuration.declareObject(Codec.STRING);
         reader = state -> Long.parseLong(Objects.requireNonNullElse(state.getObject(slot), "0"));
         writer = (state, sum) -> state.setObject(slot, String.valueOf(sum));
+      } else if (kind.equals("map")) {
+        MapSlot<String, Long> slot = configuration.declareMap("sums", Codec.STRING, StateLayout.LONG_CODEC);
+        reader = state -> Objects.requireNonNullElse(state.getMap(slot).get("sum"), 0L);
+        writer = (state, sum) -> state.getMap(slot).put("sum", sum);
       } else if (kind.equals("object")) {
         ObjectSlot<Long> slot = configuration.declareObject(StateLayout.LONG_CODEC);
         reader = state -> Objects.requireNonNullElse(state.getObject(slot), 0L);
@@ -70,7 +75,7 @@ public class StateDigestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"words, OW", "array, OW", "string, OW", "object, OW", "words, OR", "object, OR"})
+  @CsvSource({"words, OW", "array, OW", "string, OW", "object, OW", "map, OW", "words, OR", "object, OR"})
   void equalRecordsAreSkippedOnlyInTheFailingState(String slotKind, String label) {
     PoisonRecord record =
         catchThrowableOfType(
