@@ -60,6 +60,8 @@ The directed tests passed before `simulate --poison` existed. Its first 900 seed
 | With one worker down, only one replica stopped | The other ran out of credit before the record, because nothing confirmed its rows |
 | `deploy --replace` never returned | The rebuild of a lone replica counted as progress |
 
+A later seed had two replicas at different records and a third without a checkpoint. A correction needed two equal or three different stops, and now needs any two.
+
 ## Fusing custom components again
 
 Not built. Fused components share an input position, so a stopped one needs a position of its own. These parts are already for each component: its output

@@ -201,16 +201,15 @@ public final class PoisonRecordService {
   }
 
   /**
-   * Replicas that take rows in the order of arrival may each stop at another record. If all three
-   * have, no two agree on one, and all count as stopped for a correction. They do not for a skip,
-   * because two may have delivered the record of the third.
+   * Replicas that take rows in the order of arrival may each stop at another record. If no two
+   * agree on one, all count as stopped for a correction, since the third may never run. They do not
+   * for a skip, because two may have delivered the record of the third.
    */
   private List<Integer> findStoppedNodes(
       ShardPlacement placement, PoisonRecord record, Map<Integer, PoisonStop> stops) {
     boolean areAllDifferent =
         !getStage(placement).mode().isOrdered()
-            && stops.values().stream().map(PoisonStop::record).distinct().count()
-                == placement.nodes().size();
+            && stops.values().stream().map(PoisonStop::record).distinct().count() == stops.size();
     return areAllDifferent ? List.copyOf(stops.keySet()) : findNodesAtRecord(record, stops);
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.api.MapSlot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -9,6 +8,7 @@ import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
 import io.sealflow.api.InputField;
 import io.sealflow.api.LongArraySlot;
+import io.sealflow.api.MapSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
@@ -48,7 +48,8 @@ public class StateDigestTest {
         reader = state -> Long.parseLong(Objects.requireNonNullElse(state.getObject(slot), "0"));
         writer = (state, sum) -> state.setObject(slot, String.valueOf(sum));
       } else if (kind.equals("map")) {
-        MapSlot<String, Long> slot = configuration.declareMap("sums", Codec.STRING, StateLayout.LONG_CODEC);
+        MapSlot<String, Long> slot =
+            configuration.declareMap("sums", Codec.STRING, StateLayout.LONG_CODEC);
         reader = state -> Objects.requireNonNullElse(state.getMap(slot).get("sum"), 0L);
         writer = (state, sum) -> state.getMap(slot).put("sum", sum);
       } else if (kind.equals("object")) {
@@ -75,7 +76,15 @@ public class StateDigestTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"words, OW", "array, OW", "string, OW", "object, OW", "map, OW", "words, OR", "object, OR"})
+  @CsvSource({
+    "words, OW",
+    "array, OW",
+    "string, OW",
+    "object, OW",
+    "map, OW",
+    "words, OR",
+    "object, OR"
+  })
   void equalRecordsAreSkippedOnlyInTheFailingState(String slotKind, String label) {
     PoisonRecord record =
         catchThrowableOfType(
