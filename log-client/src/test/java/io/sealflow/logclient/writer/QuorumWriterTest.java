@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
@@ -167,6 +168,8 @@ class QuorumWriterTest implements LogWriter.Listener {
                 reply =
                     RecordCodec.of(LogRequests.LogDescription.class)
                         .encode(new LogRequests.LogDescription(LOG, 0, null, 0, null));
+              } else if (request instanceof LogRequests.ReleaseLog) {
+                reply = RecordCodec.of(Done.class).encode(new Done());
               } else if (request instanceof LogRequests.CheckRoll) {
                 reply =
                     RecordCodec.of(LogRequests.RollAdvice.class)

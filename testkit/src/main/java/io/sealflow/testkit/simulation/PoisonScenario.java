@@ -227,7 +227,7 @@ final class PoisonScenario {
 
   private void checkAlarm(String alarm) {
     Promise.IDENTICAL_OUTPUT.require(!alarm.contains("not deterministic"), () -> alarm);
-    if (alarm.contains("has processed it before")) {
+    if (alarm.contains("has processed it before, so")) {
       Call call = parseCall(findGroup(COMPONENT, alarm).orElseThrow(), alarm);
       Promise.PROGRESS.require(
           transientFailures.contains(new Subject(call, call.value())),

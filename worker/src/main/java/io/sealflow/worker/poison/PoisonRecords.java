@@ -419,8 +419,8 @@ public final class PoisonRecords {
     // A verification omits all records that have failed, and does not tell which one was missing.
     String processed =
         file.getContents().otherRecords().stream()
-            .map(other -> " or " + other.description())
-            .collect(Collectors.joining("", "has processed it", " before"));
+            .map(other -> ", or else " + other.description())
+            .collect(Collectors.joining("", "has processed it before", ""));
     if (committed != null) {
       return "%s. The shard %s, so %s".formatted(cause, processed, retry);
     }
