@@ -75,6 +75,30 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Fused logic, and what the engine's redesign gained](fused-logic.md)
 - [Joins, tops and string keys](joins-and-strings.md)
 
+## Stored facts, state on disk and their checks
+
+- [Audit runs](audit-runs.md)
+- [An output log waited for an absent ingest node although no worker had died](bug-closed-writer.md)
+- [`cluster stop` signalled an unrelated process](bug-stop-in-other-namespace.md)
+- [Libraries and platform dependence of component jars](component-jars.md)
+- [Running the tests of all modules at once](concurrent-tests.md)
+- [Six faults of the analyzer](functional-dependencies.md)
+- [The HTTP server](http-server.md)
+- [Deciding whether a poison record has been delivered](input-frontier.md)
+- [Grouping the pairs of an interval join by their right time](interval-join-right-time.md)
+- [One outlying event time in a Kafka import](kafka-outlying-times.md)
+- [`produce` recognizes grown and renamed files](known-files.md)
+- [Fixed durations over local windows](local-window-durations.md)
+- [Producer groups and leases](producer-groups.md)
+- [Benchmarks of the releases up to 25aab069](release-benchmarks.md)
+- [Runs on separate machines up to release b34eadf1](separate-machine-runs.md)
+- [Session tokens](session-tokens.md)
+- [State in sorted runs](state-store.md)
+- [Three caveats that were faults](three-caveats.md)
+- [Ties are broken by all fields](tie-order.md)
+- [Microsecond timestamps](timestamp-precision.md)
+- [Data that lacks a fact](undecidable-data.md)
+
 ## Measurements
 
 - [First complete version](first-complete-version.md)

@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 /** Writes and reads a history: a header, then records that each have a length and a checksum. */
 public final class HistoryFile implements Closeable {
   private static final int MAGIC = 0x53464849;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
-  /** Version 2 differs only in having no workload {@code VELOCITY}. */
+  /** Earlier versions differ only in having fewer workloads. */
   private static final int MIN_VERSION = 2;
 
   private static final RecordCodec<Envelope> CODEC = RecordCodec.of(Envelope.class);

@@ -2,13 +2,13 @@ package io.sealflow.testkit.workload;
 
 import java.util.Locale;
 
-/** The benchmark workloads. */
+/** The benchmark workloads. History files store the positions of the constants. */
 public enum WorkloadKind {
   MAIN("merchant-risk"),
-  HISTORY("card-history"),
   PIVARA("pivara"),
   SEQUENCE("sequence"),
-  VELOCITY("card-velocity");
+  VELOCITY("card-velocity"),
+  HISTORY("card-history");
 
   private final String exampleName;
 
