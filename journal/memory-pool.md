@@ -1,0 +1,28 @@
+# One memory pool
+
+## Problem
+
+Rows and windows had separate limits. Checkpoint buffers, timers and the fixed cost of a window had none.
+
+## Design
+
+A pool only counts bytes. An owner asks for its excess at its own safe points, because an engine cannot evict while it holds slots, and a callback would have to cross event loops. The largest reservations shrink first.
+
+A checkpoint is admitted by its child pool alone. Asking the root would let a full state cache starve checkpoints.
+
+## Faults
+
+| Case | Cause | Change |
+|---|---|---|
+| 400,000 windows with 128 MiB | 640 bytes for each window, also on disk | A table with many windows writes its partitions to disk and starts to coalesce. Sliding panes are split off again when they close. Coalescing always would cost every key a word |
+| `count(distinct)` over 1.2 million long keys with 512 MiB | All lanes of a fold were applied without an eviction | An eviction after each batch |
+| A restart with long strings | The restore shared up to 65,536 strings of any length | A limit in bytes |
+| 48 shards with 160 MiB | Buffers for each shard | Checkpoints wait for their buffers, and sort batches shrink with the number of engines |
+
+Postponed folds and the sort of input by window are deleted, since the state cache replaces both.
+
+## What failed
+
+- The span limit of coalesced ranges started at one millisecond, so about 350 hourly windows stayed separate. It now starts at the windows' spacing.
+- With checkpoint admission alone, the 48 shards passed once and then failed, at a live heap of 158 MB. With the smaller batches they passed their one run. Both causes were guesses.
+- A heap dump at 128 MB then showed 34 MiB of read-ahead against a reservation of 20: `RoutedReader` gives each stream at least 2 MiB, whatever its reader's window. That floor remains.
