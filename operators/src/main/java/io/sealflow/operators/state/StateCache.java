@@ -35,9 +35,6 @@ public final class StateCache implements AutoCloseable {
   private static final long MIN_BATCH_BYTES = 16 << 10;
   private static final long MAX_BATCH_BYTES = 2 << 20;
 
-/** All engines can hold a batch between their slices, as in a close. Together these take this share. */
-private static final int CONCURRENT_BATCH_DIVISOR = 8;
-
   /** A smaller table is cheaper to copy into each checkpoint than to track and to keep in runs. */
   private static final long MIN_INCREMENTAL_TABLE_BYTES = 8 << 20;
 
@@ -180,9 +177,8 @@ private static final int CONCURRENT_BATCH_DIVISOR = 8;
   }
 
   long getBatchBytes() {
-MemoryPool pool = reservation.getPool();
-long divisor = Math.max(BATCH_DIVISOR, (long) CONCURRENT_BATCH_DIVISOR * pool.getReservationCount());
-return Math.clamp(pool.getCapacityBytes() / divisor, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+    return Math.clamp(
+        reservation.getPool().getCapacityBytes() / BATCH_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   boolean hasDiskSpace(long byteCount) {

@@ -57,14 +57,7 @@ public final class MemoryPool {
     return reservedBytes;
   }
 
-  /** Returns the number of reservations that are not empty, without those of the children. */
-public int getReservationCount() {
-  synchronized (lock) {
-    return reservations.size();
-  }
-}
-
-/** Returns what this pool and its ancestors can grant. It is negative if one is overcommitted. */
+  /** Returns what this pool and its ancestors can grant. It is negative if one is overcommitted. */
   public long getFreeBytes() {
     long freeBytes = capacityBytes - reservedBytes;
     return parent == null ? freeBytes : Math.min(freeBytes, parent.getFreeBytes());
