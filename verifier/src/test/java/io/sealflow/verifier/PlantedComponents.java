@@ -1,11 +1,14 @@
 package io.sealflow.verifier;
 
+import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
 import io.sealflow.api.DoubleSlot;
 import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
+import io.sealflow.api.ListSlot;
 import io.sealflow.api.LongSlot;
+import io.sealflow.api.MapSlot;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
@@ -88,6 +91,53 @@ public final class PlantedComponents {
     @Override
     public void onClose(State state) {
       emitValue(state.getDouble(floatTotal));
+    }
+  }
+
+  /** The order of a list is that of the records. */
+  public static class FirstListed extends Base {
+    private ListSlot<Long> amounts;
+
+    @Override
+    public void configure(Configuration configuration) {
+      super.configure(configuration);
+      amounts = configuration.declareList("amounts", Codec.LONG);
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.getList(amounts).add(row.getLong(amount));
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitValue(state.getList(amounts).getFirst());
+    }
+  }
+
+  /** The order of a map is that of its keys. Its values are long enough to need several pages. */
+  public static class FirstMapped extends Base implements MergeableComponent {
+    private MapSlot<Long, String> amounts;
+
+    @Override
+    public void configure(Configuration configuration) {
+      super.configure(configuration);
+      amounts = configuration.declareMap("amounts", Codec.LONG, Codec.STRING);
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      state.getMap(amounts).put(row.getLong(amount), "x".repeat(1000));
+    }
+
+    @Override
+    public void merge(State target, State source) {
+      target.getMap(amounts).putAll(source.getMap(amounts));
+    }
+
+    @Override
+    public void onClose(State state) {
+      emitValue(state.getMap(amounts).keySet().iterator().next());
     }
   }
 

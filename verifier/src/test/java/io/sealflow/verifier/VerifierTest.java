@@ -45,6 +45,7 @@ class VerifierTest {
           Threshold ; events ; CW ; CONFLUENCE ; 2
           AlertWithTotal ; sales ; CW ; CONFLUENCE ; 2
           FloatSum ; events ; OW, final: true, commutative: true ; COMMUTATIVITY ; 3
+          FirstListed ; events ; OW, final: true, commutative: true ; COMMUTATIVITY ; 2
           WrongMerge ; events ; OW, final: true, commutative: true ; MERGE ; 2
           ClockRead ; events ; CR ; DETERMINISM ; 1
           DateRead ; events ; CR ; DETERMINISM ; 1
@@ -93,6 +94,14 @@ class VerifierTest {
             1,
             300,
             Map.of());
+    assertThat(report.isPassed()).as(report.render()).isTrue();
+    assertThat(report.components().getFirst().warnings()).isEmpty();
+  }
+
+  @Test
+  void mapSlotIsCommutativeAndMergeable() {
+    String text = PIPELINE.formatted("FirstMapped", "events", "OW, final: true, commutative: true");
+    VerificationReport report = verify(PipelineLoader.loadText(text), 1, 300, Map.of());
     assertThat(report.isPassed()).as(report.render()).isTrue();
     assertThat(report.components().getFirst().warnings()).isEmpty();
   }

@@ -1,6 +1,9 @@
 package io.sealflow.operators.collection;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -15,6 +18,8 @@ import java.util.Arrays;
  * lower bound. The first child has no lower bound, so its key is ignored.
  */
 record TreePage(byte[] bytes) {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final int TRAILER_BYTES = Integer.BYTES + 1;
   private static final int OFFSET_BYTES_PER_ENTRY = 2 * Integer.BYTES;
 
@@ -115,6 +120,6 @@ record TreePage(byte[] bytes) {
   }
 
   private int readInt(int position) {
-    return ByteBuffer.wrap(bytes).getInt(position);
+    return (int) INTS.get(bytes, position);
   }
 }

@@ -156,6 +156,7 @@ final class CustomLogic implements OperatorLogic {
     state.bindRow(row, true);
     sourceState.bindRow(row, false);
     ((MergeableComponent) component).merge(state, sourceState);
+    sourceState.commitChanges();
     if (objectBackup != null) {
       objectBackup.discardSnapshot(state);
     }

@@ -35,6 +35,12 @@ public final class StateCache implements AutoCloseable {
   private static final long MIN_BATCH_BYTES = 16 << 10;
   private static final long MAX_BATCH_BYTES = 2 << 20;
 
+  /**
+   * All engines can hold a batch between their slices, as in a close. Together these take this
+   * share.
+   */
+  private static final int CONCURRENT_BATCH_DIVISOR = 8;
+
   /** A smaller table is cheaper to copy into each checkpoint than to track and to keep in runs. */
   private static final long MIN_INCREMENTAL_TABLE_BYTES = 8 << 20;
 
@@ -177,8 +183,10 @@ public final class StateCache implements AutoCloseable {
   }
 
   long getBatchBytes() {
-    return Math.clamp(
-        reservation.getPool().getCapacityBytes() / BATCH_DIVISOR, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+    MemoryPool pool = reservation.getPool();
+    long divisor =
+        Math.max(BATCH_DIVISOR, (long) CONCURRENT_BATCH_DIVISOR * pool.getReservationCount());
+    return Math.clamp(pool.getCapacityBytes() / divisor, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
   }
 
   boolean hasDiskSpace(long byteCount) {

@@ -57,6 +57,13 @@ public final class MemoryPool {
     return reservedBytes;
   }
 
+  /** Returns the number of reservations that are not empty, without those of the children. */
+  public int getReservationCount() {
+    synchronized (lock) {
+      return reservations.size();
+    }
+  }
+
   /** Returns what this pool and its ancestors can grant. It is negative if one is overcommitted. */
   public long getFreeBytes() {
     long freeBytes = capacityBytes - reservedBytes;
