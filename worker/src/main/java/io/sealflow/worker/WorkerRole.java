@@ -91,6 +91,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             () -> hasSpillSpace,
             scheduler,
             backgroundExecutor);
+    feeds.setSpareReadAhead(resources.memory().spareReadAhead());
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     resources.dependencies().monitorDependencies(readDependencies(node));
     node.metrics().addCollector(this::collectMetrics);

@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -58,6 +59,11 @@ public final class FeedClient implements Feeds {
   private final Map<LogGroup, long[]> receivedEpochs = new HashMap<>();
 
   private final Map<LogId, LogDependency> receivedCuts = new HashMap<>();
+
+  /** Entries are taken when they arrive, so their credit holds no memory. */
+  private final MemoryPool unlimitedPool = new MemoryPool(Long.MAX_VALUE);
+
+  private MemoryPool spareReadAhead = unlimitedPool;
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -115,6 +121,15 @@ public final class FeedClient implements Feeds {
         metadata.createLogLocator(null),
         FailoverPolicy.CONSUMER,
         timeline -> Timeline.isKnown(metadata, timeline));
+  }
+
+  @Override
+  public void setSpareReadAhead(MemoryPool pool) {
+    spareReadAhead = pool;
+  }
+
+  MemoryPool getSpareReadAhead(FeedView view) {
+    return view instanceof FeedView.Rows ? spareReadAhead : unlimitedPool;
   }
 
   @Override

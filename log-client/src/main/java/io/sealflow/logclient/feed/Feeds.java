@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
@@ -30,6 +31,9 @@ public interface Feeds {
       long[] startOffsets,
       int windowBytes,
       Runnable onArrival);
+
+  /** Lets the readers of rows exceed their windows only by what they reserve in {@code pool}. */
+  void setSpareReadAhead(MemoryPool pool);
 
   /** Starts a read that passes each chunk to {@code listener}, on the event loop. */
   Subscription subscribe(

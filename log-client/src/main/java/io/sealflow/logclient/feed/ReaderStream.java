@@ -26,6 +26,7 @@ final class ReaderStream {
   private final long id;
   private final FeedSession session;
   private final RoutedReader reader;
+  private final StreamWindow window;
   private final int[] logIndexes;
 
   /** By position in {@link #logIndexes}, the end of the chunks that have been taken. */
@@ -36,6 +37,7 @@ final class ReaderStream {
   private long receivedCount;
   private long receivedEntryCount;
   private long consumedCount;
+  private long bufferedBytes;
   private long unreportedBytes;
   private int unreportedRangeCount;
   private boolean isLagging;
@@ -48,6 +50,7 @@ final class ReaderStream {
     this.id = id;
     this.session = session;
     this.reader = reader;
+    window = reader.openStreamWindow();
     logIndexes = start.logIndexes();
     takenOffsets = start.offsets().clone();
   }
@@ -110,13 +113,14 @@ final class ReaderStream {
       chunk = received.chunk;
       consumedCount++;
       unreportedBytes += received.sizeBytes;
+      bufferedBytes -= received.sizeBytes;
     }
     if (chunk != null) {
       for (FeedChunk.Range range : chunk.ranges()) {
         takenOffsets[Arrays.binarySearch(logIndexes, range.logIndex())] = range.toOffset();
       }
     }
-    if (isOpen && unreportedBytes >= reader.getStreamWindowBytes() / 4) {
+    if (isOpen && unreportedBytes >= getWindowBytes() / 4) {
       requestPoll();
     }
     return chunk;
@@ -135,13 +139,18 @@ final class ReaderStream {
 
   /** Returns this stream's part of the next poll. */
   Demand createDemand() {
+    window.resizeWindow(reader.getStreamShareBytes(), unreportedBytes, bufferedBytes);
     unreportedBytes = 0;
     unreportedRangeCount = 0;
     List<long[]> rangeEnds =
         reader.getRangeEnds().stream().limit(MAX_RANGES_PER_POLL).map(this::selectLogs).toList();
     return new Demand(
-        id, consumedCount, reader.getStreamWindowBytes(), rangeEnds, reader.readsAhead());
+        id, consumedCount, getWindowBytes(), rangeEnds, reader.readsAhead());
   }
+
+  private int getWindowBytes() {
+ return window.getBytes(reader.getStreamShareBytes());
+}
 
   void onData(Data data) {
     if (acceptChunkNumber(data.chunkNumber())) {
@@ -213,6 +222,7 @@ final class ReaderStream {
       receivedEntryCount += chunk.getEntryCount();
     }
     chunks.add(new ReceivedChunk(chunk, sizeBytes));
+    bufferedBytes += sizeBytes;
     reader.onArrival();
   }
 
@@ -224,6 +234,7 @@ final class ReaderStream {
   private void remove() {
     assembler = null;
     isOpen = false;
+    window.close();
     session.removeStream(id);
     reader.onStreamClosed(this);
   }

@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream open on each server that its logs are routed to, and merges their chunks. */
 final class RoutedReader implements FeedReader {
-  private static final int MIN_STREAM_WINDOW_BYTES = 2 << 20;
-
   /** The probe rounds for which a report of a full journal stays valid. */
   private static final int FULL_JOURNAL_PROBE_ROUNDS = 4;
 
@@ -154,8 +152,12 @@ final class RoutedReader implements FeedReader {
     return readsAhead;
   }
 
-  int getStreamWindowBytes() {
-    return Math.max(MIN_STREAM_WINDOW_BYTES, windowBytes / openStreams.size());
+  StreamWindow openStreamWindow() {
+    return new StreamWindow(client.getSpareReadAhead(view));
+  }
+
+  int getStreamShareBytes() {
+    return windowBytes / openStreams.size();
   }
 
   /** Records the arrival of {@code chunk}; returns false unless it starts at the next offsets. */
