@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
  * @param checkpoints the buffers of the state files that are being written
  * @param spareReadAhead what busy streams read ahead beyond their replica's reservation
  */
-record WorkerMemory(MemoryPool pool, MemoryBudget budget, MemoryPool checkpoints, MemoryPool spareReadAhead) {
+record WorkerMemory(
+    MemoryPool pool, MemoryBudget budget, MemoryPool checkpoints, MemoryPool spareReadAhead) {
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
   // rest of the heap is for output logs, transient batches and the garbage collector.
   private static final double POOL_FACTOR = 2.25;
@@ -34,6 +35,6 @@ record WorkerMemory(MemoryPool pool, MemoryBudget budget, MemoryPool checkpoints
         pool,
         new MemoryBudget(pool, memoryBudgetBytes, spillSpaceBytes),
         pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)),
- pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)));
+        pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)));
   }
 }

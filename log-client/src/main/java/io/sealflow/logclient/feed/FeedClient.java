@@ -1,6 +1,5 @@
 package io.sealflow.logclient.feed;
 
-import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -16,6 +15,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.sealflow.logclient.feed;
 
-import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.memory.MemoryPool;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

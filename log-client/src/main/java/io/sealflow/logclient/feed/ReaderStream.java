@@ -144,13 +144,12 @@ final class ReaderStream {
     unreportedRangeCount = 0;
     List<long[]> rangeEnds =
         reader.getRangeEnds().stream().limit(MAX_RANGES_PER_POLL).map(this::selectLogs).toList();
-    return new Demand(
-        id, consumedCount, getWindowBytes(), rangeEnds, reader.readsAhead());
+    return new Demand(id, consumedCount, getWindowBytes(), rangeEnds, reader.readsAhead());
   }
 
   private int getWindowBytes() {
- return window.getBytes(reader.getStreamShareBytes());
-}
+    return window.getBytes(reader.getStreamShareBytes());
+  }
 
   void onData(Data data) {
     if (acceptChunkNumber(data.chunkNumber())) {

@@ -31,9 +31,9 @@ class StreamWindowTest {
     windows.forEach(StreamWindowTest::pollAfterQuarter);
     for (int round = 0; round < 20; round++) {
       windows.subList(0, STREAM_COUNT - 1).forEach(idle -> idle.resizeWindow(SHARE_BYTES, 0, 0));
-      pollAfterQuarter(windows.getLast());
+      pollAfterQuarter(windows.get(STREAM_COUNT - 1));
     }
-    assertThat(windows.getLast().getBytes(SHARE_BYTES)).isEqualTo(2 << 20);
+    assertThat(windows.get(STREAM_COUNT - 1).getBytes(SHARE_BYTES)).isEqualTo(2 << 20);
   }
 
   private static void pollAfterQuarter(StreamWindow window) {

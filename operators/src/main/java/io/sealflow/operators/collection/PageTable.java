@@ -1,6 +1,5 @@
 package io.sealflow.operators.collection;
 
-import io.sealflow.api.Codec;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -11,9 +10,6 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -25,22 +21,6 @@ import org.jspecify.annotations.Nullable;
  * must not change.
  */
 public final class PageTable<T> {
-  public static final Codec<byte[]> PAGE_CODEC =
-      new Codec<>() {
-        @Override
-        public void write(byte[] page, DataOutput output) throws IOException {
-          output.writeInt(page.length);
-          output.write(page);
-        }
-
-        @Override
-        public byte[] read(DataInput input) throws IOException {
-          byte[] page = new byte[input.readInt()];
-          input.readFully(page);
-          return page;
-        }
-      };
-
   private static final int ACCESSES_PER_EVICTION = 16;
 
   private final PartitionTable table;

@@ -1,6 +1,7 @@
 package io.sealflow.operators.custom;
 
 import io.sealflow.operators.collection.PageTable;
+import io.sealflow.operators.collection.TreePageCodec;
 import io.sealflow.operators.collection.TreeStorage;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.protocol.batch.Batch;
@@ -19,7 +20,7 @@ final class CollectionBuffer implements TreeStorage {
   private static final int RECENT_PAGE_COUNT = 8;
 
   /** The name of a declared collection, and its fields in the slot. */
-  record Declaration(String name, int rootObject, int firstCounterWord) {}
+  record Declaration(String name, TreePageCodec codec, int rootObject, int firstCounterWord) {}
 
   private final Declaration declaration;
   private final PageTable<byte[]> table;
@@ -62,7 +63,7 @@ final class CollectionBuffer implements TreeStorage {
         context,
         declaration.name,
         List.of(),
-        layout -> layout.addObject("page", PageTable.PAGE_CODEC));
+        layout -> declaration.codec.addPageObject(layout, "page"));
   }
 
   @Override

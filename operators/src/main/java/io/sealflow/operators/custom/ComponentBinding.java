@@ -21,7 +21,7 @@ import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
-import io.sealflow.operators.collection.PageTable;
+import io.sealflow.operators.collection.TreePageCodec;
 import io.sealflow.operators.collection.TreeStorage;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
@@ -253,13 +253,17 @@ final class ComponentBinding implements Configuration {
   public <K, V> MapSlot<K, V> declareMap(String name, Codec<K> keyCodec, Codec<V> valueCodec) {
     String type = "map<" + getTypeName(keyCodec) + ", " + getTypeName(valueCodec) + ">";
     return new MapSlot<>(
-        declareSlot("declareMap", name, type, this::addCollection), keyCodec, valueCodec);
+        declareSlot("declareMap", name, type, field -> addCollection(field, keyCodec, valueCodec)),
+        keyCodec,
+        valueCodec);
   }
 
   @Override
   public <T> ListSlot<T> declareList(String name, Codec<T> codec) {
     String type = "list<" + getTypeName(codec) + ">";
-    return new ListSlot<>(declareSlot("declareList", name, type, this::addCollection), codec);
+    return new ListSlot<>(
+        declareSlot("declareList", name, type, field -> addCollection(field, Codec.LONG, codec)),
+        codec);
   }
 
   private static String getTypeName(Codec<?> codec) {
@@ -269,11 +273,14 @@ final class ComponentBinding implements Configuration {
     return codec.equals(Codec.STRING) ? "string" : "object";
   }
 
-  private int addCollection(String field) {
+  private int addCollection(String field, Codec<?> keyCodec, Codec<?> valueCodec) {
+    TreePageCodec codec = new TreePageCodec(field, keyCodec, valueCodec);
+    declaredObjects.add(codec.addPageObject(layout, field));
     collections.add(
         new CollectionBuffer.Declaration(
             field,
-            addPlainObject(field, PageTable.PAGE_CODEC),
+            codec,
+            declaredObjects.getLast(),
             layout.addWords("counters of " + field, TreeStorage.Counter.values().length)));
     return collections.size() - 1;
   }

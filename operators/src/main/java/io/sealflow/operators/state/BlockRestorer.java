@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.api.Codec;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
@@ -159,8 +160,12 @@ public final class BlockRestorer {
     for (FieldCopier copier : copiers) {
       StateField target = copier.findObjectTarget(index);
       if (target != null) {
-        return new StateInput(bytes, sharedStrings)
-            .readObject(copier.getCodec(target), target.name());
+        Codec<Object> codec = copier.getCodec(target);
+        Object value = new StateInput(bytes, sharedStrings).readObject(codec, target.name());
+        if (codec instanceof ValidatingCodec<Object> validating) {
+          validating.validateValue(value);
+        }
+        return value;
       }
     }
     return null;
