@@ -56,6 +56,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--poison", description = "Add poison records, skips and corrected jars.")
   private boolean hasPoisonRecords;
 
+  @Option(names = "--groups", description = "Add producer groups and up to 31 leases.")
+  private boolean hasGroups;
+
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
@@ -68,8 +71,9 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    if (replaces && hasPoisonRecords) {
-      throw new CommandException(ExitStatus.USAGE, "--replace and --poison exclude each other");
+    if (Stream.of(replaces, hasPoisonRecords, hasGroups).filter(isSet -> isSet).count() > 1) {
+      throw new CommandException(
+          ExitStatus.USAGE, "--groups, --replace and --poison exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -116,6 +120,9 @@ final class SimulateCommand implements Callable<Integer> {
   private SeedRunner.Scenario getScenario() {
     if (hasPoisonRecords) {
       return SeedRunner.Scenario.POISON_RECORDS;
+    }
+    if (hasGroups) {
+      return SeedRunner.Scenario.GROUPS;
     }
     return replaces ? SeedRunner.Scenario.REPLACEMENTS : SeedRunner.Scenario.FAULTS;
   }

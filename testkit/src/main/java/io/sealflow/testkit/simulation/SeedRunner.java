@@ -32,7 +32,9 @@ public final class SeedRunner {
     /** See {@link ReplacementScenario}. */
     REPLACEMENTS,
     /** See {@link PoisonScenario}. */
-    POISON_RECORDS
+    POISON_RECORDS,
+    /** See {@link GroupScenario}. */
+    GROUPS
   }
 
   private final PipelineCache pipelines = new PipelineCache();
@@ -60,6 +62,9 @@ public final class SeedRunner {
     try {
       if (kind == Scenario.POISON_RECORDS) {
         faultCounts = new PoisonScenario(simulation, pipelines, variant).runScenario();
+      } else if (kind == Scenario.GROUPS) {
+        faultCounts =
+            new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant)).runScenario();
       } else if (kind == Scenario.REPLACEMENTS) {
         ReplacementScenario scenario =
             new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
