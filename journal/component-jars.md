@@ -29,3 +29,19 @@ The cost is that a later JDK needs a release of Sealflow, which must keep these 
 No later JDK was available, so the refusal has only a unit test.
 
 Not solved: the rules of a named zone are those of each JDK update, and defaults that a library reads by reflection or inside the JDK are the machine's.
+
+## Named time zones
+
+`ZoneId.of("Europe/Paris")` has the rules of each JDK update, so replicas could differ during a rolling update, and a replay after one. A deployment now stores the deploying
+JDK's rules as a further jar, if any class can obtain a zone. They are then part of the code for every comparison of versions.
+
+| Option | Assessment |
+|---|---|
+| Refuse workers with other rules | A JDK update would stop the pipeline |
+| Ship one database with Sealflow | An upgrade of Sealflow would change replays |
+| Rewrite the calls that return a `ZoneId` | Misses `ZonedDateTime.parse`, formatters and reflection, which resolve zones inside the JDK |
+| A default `ZoneRulesProvider` | Needs a JVM option and a parser of `tzdb.dat`, and slows every process |
+| Replace the provider of only the zones that differ, and choose by the calling class | Chosen. Equal rules, the usual case, cost nothing. It reads one private field of the JDK |
+
+`java.util.TimeZone` has a database of its own, so its lookups are rewritten, and return stored objects. A subclass over `ZoneRules` was rejected, because `GregorianCalendar`
+assumes one standard offset for all years of a foreign subclass.

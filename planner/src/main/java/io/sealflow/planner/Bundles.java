@@ -125,7 +125,9 @@ public final class Bundles {
     OperatorCatalog catalog = new OperatorCatalog(classLoader, bundle.options());
     return StoredPlans.attach(
         analysis.pipeline().rules().isAtLeast(RuleVersion.V4)
-            ? StoredPlans.withMillisecondNames(bundle, StoredPlans.readMillisecondNames(bundle))
+            ? StoredPlans.withMillisecondNames(
+                bundle.withJars(ComponentJars.addZoneRules(bundle.jars())),
+                StoredPlans.readMillisecondNames(bundle))
             : bundle,
         Planner.createPlan(analysis, catalog, PlannerOptions.parse(bundle.options())));
   }

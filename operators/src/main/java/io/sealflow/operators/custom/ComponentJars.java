@@ -1,5 +1,11 @@
 package io.sealflow.operators.custom;
 
+import java.util.function.Predicate;
+import java.time.LocalDateTime;
+import java.util.zip.ZipOutputStream;
+import java.io.UncheckedIOException;
+import java.io.ByteArrayOutputStream;
+import io.sealflow.operators.guard.StoredZoneRules;
 import io.sealflow.api.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
@@ -31,18 +37,22 @@ import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads custom components and their resources from jars that are held in memory. */
-public final class ComponentJars extends ClassLoader {
+public final class ComponentJars extends ClassLoader implements StoredZoneRules.Owner {
   /** The runtime and the instrumented classes must share the classes in these directories. */
   private static final List<String> SHARED_DIRECTORIES =
       List.of("io/sealflow/api/", "io/sealflow/operators/guard/");
 
   private static final String SERVICE_DIRECTORY = "META-INF/services/";
+  private static final String ZONE_RULES_FILE = "META-INF/sealflow/zone-rules";
 
   /** The contents of each file, in the order of the jars that have it. */
   private final Map<String, List<byte[]>> entries;
 
   /** The loader for rules before V4, which prefers the runtime's classes; null if this is it. */
   private final @Nullable ComponentJars releasedLoader;
+
+  /** Read before the first class is defined. */
+  private volatile @Nullable StoredZoneRules zoneRules;
 
   private ComponentJars(Map<String, List<byte[]>> entries, @Nullable ComponentJars releasedLoader) {
     super("sealflow-components", ComponentJars.class.getClassLoader());
@@ -57,6 +67,30 @@ public final class ComponentJars extends ClassLoader {
     return readJars(jars);
   }
 
+  /** Appends a jar with this JDK's time zone rules, if {@code jars} need them and have none. */
+  public static List<byte[]> addZoneRules(List<byte[]> jars) {
+    ComponentJars loader = readJars(jars);
+    boolean usesTimeZones = loader.hasClass(PortableCalls::usesTimeZones);
+    return loader.findFile(ZONE_RULES_FILE) == null
+            && (usesTimeZones || loader.hasClass(PortableCalls::usesZoneIds))
+        ? addZoneRules(jars, StoredZoneRules.readLocalRules(usesTimeZones))
+        : jars;
+  }
+
+  static List<byte[]> addZoneRules(List<byte[]> jars, StoredZoneRules rules) {
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+      ZipEntry entry = new ZipEntry(ZONE_RULES_FILE);
+      // Equal rules must give equal bytes.
+      entry.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
+      zip.putNextEntry(entry);
+      zip.write(rules.encode());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return Stream.concat(jars.stream(), Stream.of(jar.toByteArray())).toList();
+  }
+
   /**
    * Returns whether {@code nextJars} have the files of {@code jars}, and otherwise only further
    * classes.
@@ -66,7 +100,8 @@ public final class ComponentJars extends ClassLoader {
     ComponentJars nextFiles = readJars(nextJars);
     return Stream.concat(
             files.entries.keySet().stream(),
-            nextFiles.entries.keySet().stream().filter(name -> !name.endsWith(".class")))
+            nextFiles.entries.keySet().stream()
+                .filter(name -> !name.endsWith(".class") && !name.equals(ZONE_RULES_FILE)))
         .filter(name -> !name.endsWith("/") && !name.equals(JarFile.MANIFEST_NAME))
         .allMatch(name -> Arrays.equals(files.findFile(name), nextFiles.findFile(name)));
   }
@@ -79,7 +114,8 @@ public final class ComponentJars extends ClassLoader {
         .anyMatch(
             file ->
                 loader.getParent().getResource(file.getKey()) != null
-                    || PortableCalls.hasReplacedCall(file.getValue().getFirst()));
+                    || PortableCalls.hasReplacedCall(file.getValue().getFirst())
+                    || PortableCalls.usesZoneIds(file.getValue().getFirst()));
   }
 
   /**
@@ -187,10 +223,23 @@ public final class ComponentJars extends ClassLoader {
       throw new ClassNotFoundException(name);
     }
     if (hasCurrentRules()) {
+      installZoneRules();
       bytes = PortableInstrumentation.instrumentClass(bytes, this);
     }
     bytes = AbortInstrumentation.instrumentClass(bytes, this, CodeTransform.ACCEPT_ALL);
     return defineClass(name, bytes, 0, bytes.length);
+  }
+
+  private synchronized void installZoneRules() {
+    byte[] bytes = findFile(ZONE_RULES_FILE);
+    if (zoneRules == null && bytes != null) {
+      zoneRules = StoredZoneRules.installRules(bytes);
+    }
+  }
+
+  @Override
+  public @Nullable StoredZoneRules getZoneRules() {
+    return zoneRules;
   }
 
   @Override
@@ -237,6 +286,10 @@ public final class ComponentJars extends ClassLoader {
     return entries.entrySet().stream()
         .filter(file -> file.getKey().endsWith(".class") && !file.getKey().startsWith("META-INF/"))
         .filter(file -> precedesRuntime(file.getKey()));
+  }
+
+  private boolean hasClass(Predicate<byte[]> predicate) {
+    return getClassFiles().anyMatch(file -> predicate.test(file.getValue().getFirst()));
   }
 
   private byte @Nullable [] findFile(String name) {

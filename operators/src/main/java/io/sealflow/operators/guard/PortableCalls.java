@@ -1,5 +1,6 @@
 package io.sealflow.operators.guard;
 
+import java.lang.constant.ConstantDescs;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -34,6 +35,13 @@ public final class PortableCalls {
           "java/time/ZoneOffset.systemDefault:",
           "java/nio/charset/Charset.defaultCharset:",
           "java/lang/Thread.getContextClassLoader:");
+  private static final Pattern ZONE_LOOKUP =
+      compilePatterns(
+          "java/time/(ZoneId|zone/ZoneRulesProvider).getAvailableZoneIds:",
+          "java/util/(Simple)?TimeZone.(getTimeZone|getAvailableIDs|availableIDs):.*");
+  private static final Pattern ZONED_CLASS =
+      compilePatterns("java/time/(ZoneId|ZonedDateTime|format/DateTimeFormatter\\w*|zone/\\w+).class");
+  private static final Pattern TIME_ZONE_CLASS = compilePatterns("java/util/(Simple)?TimeZone.class");
   private static final Pattern STRING_FORMAT =
       compilePatterns("java/lang/String.(format:Ljava/lang/String;|formatted:).*");
 
@@ -64,6 +72,7 @@ public final class PortableCalls {
           "java/text/(Simple)?DateFormat.(<init>|get\\w*Instance):.*",
           "java/text/(DecimalFormat.<init>:|MessageFormat.format:Ljava/lang/String;.*)",
           "java/util/(Gregorian)?Calendar.(<init>|getInstance):(?!Ljava/util/TimeZone;Ljava/util/Locale;).*",
+          "java/util/GregorianCalendar.from:.*",
           "java/(util/Date|sql/(Date|Time|Timestamp)).(<init>:I.*|(toString|valueOf|toLocal\\w+|[gs]et(Year|Month|Date|Day|Hours|Minutes)):.*)");
 
   private PortableCalls() {}
@@ -80,6 +89,15 @@ public final class PortableCalls {
     return getConstants(classBytes, ClassEntry.class).map(used -> used.asInternalName() + ".class");
   }
 
+  /** Returns whether {@code classBytes} can obtain a named zone of {@code java.time}. */
+  public static boolean usesZoneIds(byte[] classBytes) {
+    return findUsedClassFiles(classBytes).anyMatch(ZONED_CLASS.asMatchPredicate());
+  }
+
+  public static boolean usesTimeZones(byte[] classBytes) {
+    return findUsedClassFiles(classBytes).anyMatch(TIME_ZONE_CLASS.asMatchPredicate());
+  }
+
   public static boolean hasReplacedCall(byte[] classBytes) {
     return getConstants(classBytes, MethodRefEntry.class)
         .anyMatch(method -> findReplacement(method) != null);
@@ -91,6 +109,14 @@ public final class PortableCalls {
     MethodTypeDesc type = method.typeSymbol();
     if (matchesMethod(INEXACT_MATH, method)) {
       return (code, _) -> code.invokestatic(ClassDesc.of("java.lang.StrictMath"), name, type);
+    }
+    if (matchesMethod(ZONE_LOOKUP, method)) {
+      return (code, _) ->
+          code.invokestatic(DEFAULTS, "getCallerClass", MethodTypeDesc.of(ConstantDescs.CD_Class))
+              .invokestatic(
+                  ClassDesc.of(PortableZones.class.getName()),
+                  name,
+                  type.insertParameterTypes(type.parameterCount(), ConstantDescs.CD_Class));
     }
     if (matchesMethod(STRING_FORMAT, method)) {
       String descriptor = "(Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/String;";

@@ -35,6 +35,10 @@ public final class PortableDefaults {
     return DecimalFormatSymbols.getInstance(getLocale());
   }
 
+  public static Class<?> getCallerClass() {
+    return STACK_WALKER.getCallerClass();
+  }
+
   /** Returns the loader of the calling class. */
   public static ClassLoader getClassLoader() {
     return STACK_WALKER.getCallerClass().getClassLoader();

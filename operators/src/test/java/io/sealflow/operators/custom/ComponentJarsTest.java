@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.time.zone.ZoneRules;
+import java.util.TimeZone;
+import java.util.Map;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZoneId;
+import io.sealflow.operators.guard.StoredZoneRules;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
 import java.nio.file.Files;
@@ -21,6 +28,7 @@ class ComponentJarsTest {
   private static final String SOURCE =
       """
       package com.fasterxml.jackson.core;
+      import java.time.*;
       import java.util.*;
       import java.util.stream.*;
       interface JsonToken { static String getOrigin() { return "shipped"; } }
@@ -53,6 +61,60 @@ class ComponentJarsTest {
     List<byte[]> jars = compileJar(expression);
     assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
     assertThat(ComponentJars.hasCorrectedResults(jars)).isTrue();
+  }
+
+  /** The deploying JDK had another offset for Paris, one further zone, and no Tokyo. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      Instant.EPOCH.atZone(ZoneId.of("Europe/Paris")) | 1970-01-01T05:00+05:00[Europe/Paris]
+      Stream.of("Europe/Paris").map(ZoneId::of).toList().get(0).getRules().getOffset(Instant.EPOCH) | +05:00
+      ZonedDateTime.parse("1970-01-01T00:00Z[Europe/Paris]").getHour() | 5
+      ZonedDateTime.parse("1970-01-01T00:00Z[Europe/Added]").getHour() | 5
+      Instant.EPOCH.atZone((ZoneId) ZoneId.class.getMethod("of", String.class).invoke(null, "Europe/Paris")).getHour() | 5
+      new java.util.concurrent.FutureTask<>(() -> ZoneId.of("Asia/Tokyo")) {{ run(); }}.state() | FAILED
+      ZoneId.getAvailableZoneIds() | [Europe/Added, Europe/Paris]
+      TimeZone.getTimeZone("Europe/Paris").getOffset(0) / 3600000 | 5
+      TimeZone.getTimeZone(ZoneId.of("Europe/Paris")).getOffset(0) / 3600000 | 5
+      Stream.of("Asia/Tokyo", "GMT+2").map(TimeZone::getTimeZone).map(TimeZone::getID).toList() | [GMT, GMT+02:00]
+      List.of(TimeZone.getAvailableIDs(5 * 3600000)) | [Europe/Paris]
+      """)
+  void namedZonesHaveTheStoredRules(String expression, String expected) throws Exception {
+    ZoneRules rules = ZoneOffset.ofHours(5).getRules();
+    List<byte[]> jars =
+        ComponentJars.addZoneRules(
+            compileJar(expression),
+            new StoredZoneRules(
+                Map.of("Europe/Paris", rules, "Europe/Added", rules),
+                Map.of("Europe/Paris", TimeZone.getTimeZone("GMT+5"))));
+
+    assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
+    assertThat(Instant.EPOCH.atZone(ZoneId.of("Europe/Paris")).getHour()).isEqualTo(1);
+    assertThat(Instant.EPOCH.atZone(ZoneId.of("Asia/Tokyo")).getHour()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      Duration.ofHours(1).toMinutes() | 60 | 1
+      ZoneId.of("Europe/Paris").getRules().getDaylightSavings(Instant.parse("2026-07-01T00:00:00Z")) | PT1H | 2
+      TimeZone.getTimeZone("PST").getOffset(1782864000000L) / 3600000 | -7 | 2
+      """)
+  void storesTheLocalRulesOnceForJarsThatUseZones(String expression, String expected, int jarCount)
+      throws Exception {
+    List<byte[]> original = compileJar(expression);
+    List<byte[]> jars = ComponentJars.addZoneRules(original);
+
+    assertThat(jars).hasSize(jarCount);
+    assertThat(jars.getLast()).hasSizeLessThan(300_000);
+    assertThat(ComponentJars.addZoneRules(original)).containsExactlyElementsOf(jars);
+    assertThat(ComponentJars.addZoneRules(jars)).containsExactlyElementsOf(jars);
+    assertThat(ComponentJars.retainsCode(original, jars)).isTrue();
+    assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
   }
 
   @Test

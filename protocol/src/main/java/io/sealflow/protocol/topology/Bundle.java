@@ -26,6 +26,10 @@ public record Bundle(
     this(pipelineText, tables, jars, options, null);
   }
 
+  public Bundle withJars(List<byte[]> newJars) {
+    return new Bundle(pipelineText, tables, newJars, options, plan);
+  }
+
   public Bundle withPlan(String newPlan) {
     return new Bundle(pipelineText, tables, jars, options, newPlan);
   }
