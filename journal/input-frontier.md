@@ -37,13 +37,20 @@ input or for credit, which is why the old replay had a timeout. The chosen repla
 | `OutputVerification` | The waiting record; also logs of earlier releases, which have no frontiers | A replay, with a hash for each row since the checkpoint, on disk beyond a limit |
 | A flush before the stop | The large step. The earlier analysis tried to flush at the failure, where memory may be exhausted, and overlooked that a second run stops *before* the callback | None |
 | `WriteCount`: a skip takes the last equal write | The wrong equal record. A skip that is still unused can always move to an earlier record | A replay without callbacks, instead of a second timeout |
-| `VoteRecovery` | The delivered record. A stored failure counts only if the controllers name its process as the previous start. A replica without files says so | A skip is refused if two replicas have lost their files since the record arrived |
+| `VoteRecovery` | The delivered record. A stored failure counts only if the controllers name its process as the previous start. A replica without files says so | A skip is refused if one replica has lost its files since the record arrived, and another has restarted |
 
 `VoteRecovery` keeps the idea of the old bound from the peers, because no stored fact can replace it: the votes are on the disks that may be lost. It adds a bound
 from the input. So a restart during another worker's outage no longer blocks the skip of a later record.
 
-**Limit.** An old copy of one worker's disk cannot be told from a restart. Together with the replacement of the other voter, that is a loss of two of three disks, and a
-delivered record of a computed log can then be skipped.
+**Old disks.** The first version counted only empty disks as lost. With one voter restored from a copy and the other wiped, the simulator skipped a delivered record, and so it
+did with both voters restored (`ReplacedReplicaSkipTest`, six failing cases). Now a disk names the process that last wrote it, and counts as lost unless the controllers name
+the same one as the previous start. A snapshot of that very process equals a crash at the same moment, so once any replica is known to be lost, both others must have recovered.
+
+| Rejected | Why |
+|---|---|
+| Always requiring two recovered replicas, which would also cover two such snapshots | A record that arrives while all workers are down could never be skipped |
+| Counting every shard without files as lost | Workers that crash right after a deployment lose the skip (`UnorderedSkipTest`) |
+| Storing each vote in the controllers first | A Raft round in front of every output |
 
 ## What the simulation found
 

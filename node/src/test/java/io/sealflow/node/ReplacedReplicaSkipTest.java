@@ -110,6 +110,80 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "FOLD", "ORDER"})
+  void deliveredRecordCannotBeSkippedIfOneVoterIsRestoredAndTheOtherWiped(Placement placement) {
+    startWithoutSecondWorker(placement);
+    List<SimulatedNode> workers = getWorkers();
+    var oldDisk = workers.get(0).getDisk().takeSnapshot();
+    deliverRecord();
+    workers.forEach(SimulatedNode::crash);
+    workers.get(0).getDisk().restore(oldDisk);
+    workers.get(2).getDisk().wipe();
+
+    assertSkipIsRefusedAfterRestart();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "FOLD", "ORDER"})
+  void deliveredRecordCannotBeSkippedIfBothVotersAreRestored(Placement placement) {
+    startWithoutSecondWorker(placement);
+    List<SimulatedNode> voters = List.of(getWorkers().get(0), getWorkers().get(2));
+    var oldDisks = voters.stream().map(voter -> voter.getDisk().takeSnapshot()).toList();
+    voters.forEach(SimulatedNode::restart);
+    deliverRecord();
+    for (int index = 0; index < voters.size(); index++) {
+      voters.get(index).crash();
+      voters.get(index).getDisk().restore(oldDisks.get(index));
+    }
+
+    assertSkipIsRefusedAfterRestart();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "FOLD", "ORDER"})
+  void recordThatArrivedDuringAnOutageOfAllWorkersCanBeSkipped(Placement placement) {
+    startProducer(placement, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    getWorkers().forEach(SimulatedNode::crash);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    await(producer.send(List.of(0L, POISON_ID)));
+    await(producer.seal(HOUR));
+    simulation.runFor(Duration.ofSeconds(3));
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    skipRecord();
+
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void deliveredRecordCannotBeSkippedIfBothVotersPredateItsStage(Placement placement) {
+    startProducer(placement, 1);
+    getWorkers().forEach(SimulatedNode::crash);
+    List<SimulatedNode> voters = List.of(getWorkers().get(0), getWorkers().get(2));
+    var oldDisks = voters.stream().map(voter -> voter.getDisk().takeSnapshot()).toList();
+    voters.forEach(SimulatedNode::restart);
+    deliverRecord();
+    for (int index = 0; index < voters.size(); index++) {
+      voters.get(index).crash();
+      voters.get(index).getDisk().restore(oldDisks.get(index));
+    }
+
+    assertSkipIsRefusedAfterRestart();
+  }
+
+  private void assertSkipIsRefusedAfterRestart() {
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(getAlarms()).hasSize(3);
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+  }
+
   private void restartWithoutFirstWorker() {
     SimulatedNode voter = getWorkers().getFirst();
     voter.crash();
@@ -157,18 +231,25 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
   }
 
   private void deliverRecordAndWipeVoter(Placement placement) {
+    startWithoutSecondWorker(placement);
+    deliverRecord();
+    getWorkers().get(2).crash();
+    getWorkers().get(2).getDisk().wipe();
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+  }
+
+  private void startWithoutSecondWorker(Placement placement) {
     startProducer(placement, 1);
     simulation.runFor(Duration.ofSeconds(3));
-    List<SimulatedNode> workers = getWorkers();
-    workers.get(1).crash();
+    getWorkers().get(1).crash();
     simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private void deliverRecord() {
     SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("subject.out")));
     await(producer.send(List.of(0L, POISON_ID)));
     await(producer.seal(HOUR));
     simulation.runUntil(() -> HourlyTotalsJob.pollBatch(consumer) != null, Duration.ofSeconds(30));
-    workers.get(2).crash();
-    workers.get(2).getDisk().wipe();
-    REMAINING_FAILURES.set(Integer.MAX_VALUE);
   }
 
   /** A trailing byte makes the jar a correction that reproduces the delivered output. */

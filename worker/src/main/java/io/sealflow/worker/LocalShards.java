@@ -66,7 +66,7 @@ final class LocalShards {
     this.feeds = feeds;
     this.resources = resources;
     this.shardsDirectory = shardsDirectory;
-    startedStages = new StartedStages(shardsDirectory);
+    startedStages = new StartedStages(shardsDirectory, node.incarnation());
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
     trackRegistration();
@@ -190,11 +190,11 @@ final class LocalShards {
 
   private VoteRecovery.Origin findOrigin(ShardId id) {
     if (isRegistered && !existingShards.contains(id)) {
-      return VoteRecovery.Origin.NEW_SHARD;
+      return new VoteRecovery.Origin.NewShard();
     }
     return startedStages.containsStage(id.stage())
-        ? VoteRecovery.Origin.STARTED_STAGE
-        : VoteRecovery.Origin.MISSED_STAGE;
+        ? new VoteRecovery.Origin.StartedStage()
+        : new VoteRecovery.Origin.MissedStage(startedStages.getStoredIncarnation());
   }
 
   private void openFinishedShard(ShardId id, CheckpointStore store, long[] committedOffsets) {

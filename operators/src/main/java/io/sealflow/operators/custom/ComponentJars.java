@@ -1,22 +1,20 @@
 package io.sealflow.operators.custom;
 
-import java.util.function.Predicate;
-import java.time.LocalDateTime;
-import java.util.zip.ZipOutputStream;
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import io.sealflow.operators.guard.StoredZoneRules;
 import io.sealflow.api.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.PortableCalls;
 import io.sealflow.operators.guard.PortableInstrumentation;
+import io.sealflow.operators.guard.StoredZoneRules;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.CodeTransform;
 import java.net.URL;
+import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,11 +27,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads custom components and their resources from jars that are held in memory. */

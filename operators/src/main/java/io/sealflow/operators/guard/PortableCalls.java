@@ -1,6 +1,5 @@
 package io.sealflow.operators.guard;
 
-import java.lang.constant.ConstantDescs;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -8,6 +7,7 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.charset.Charset;
 import java.text.DecimalFormatSymbols;
@@ -40,8 +40,10 @@ public final class PortableCalls {
           "java/time/(ZoneId|zone/ZoneRulesProvider).getAvailableZoneIds:",
           "java/util/(Simple)?TimeZone.(getTimeZone|getAvailableIDs|availableIDs):.*");
   private static final Pattern ZONED_CLASS =
-      compilePatterns("java/time/(ZoneId|ZonedDateTime|format/DateTimeFormatter\\w*|zone/\\w+).class");
-  private static final Pattern TIME_ZONE_CLASS = compilePatterns("java/util/(Simple)?TimeZone.class");
+      compilePatterns(
+          "java/time/(ZoneId|ZonedDateTime|format/DateTimeFormatter\\w*|zone/\\w+).class");
+  private static final Pattern TIME_ZONE_CLASS =
+      compilePatterns("java/util/(Simple)?TimeZone.class");
   private static final Pattern STRING_FORMAT =
       compilePatterns("java/lang/String.(format:Ljava/lang/String;|formatted:).*");
 

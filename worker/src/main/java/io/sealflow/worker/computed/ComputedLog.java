@@ -181,8 +181,10 @@ final class ComputedLog implements OutputLog {
 
   @Override
   public long getPeerStoredOffset() {
-    long lostCount = votesByPeer.values().stream().filter(PeerVotes::hasLostVotes).count();
-    if (lostCount + (owner.hasLostVotes(log) ? 1 : 0) > 1) {
+    List<VoteHistory> histories = votesByPeer.values().stream().map(PeerVotes::getHistory).toList();
+    // The other voter of a lost entry must be among the peers, and its disk must be current.
+    if ((owner.getVoteHistory(log) == VoteHistory.LOST || histories.contains(VoteHistory.LOST))
+        && !histories.stream().allMatch(VoteHistory.COMPLETE::equals)) {
       return Long.MAX_VALUE;
     }
     return votesByPeer.values().stream()
@@ -241,7 +243,7 @@ final class ComputedLog implements OutputLog {
         committedOffset,
         journal.getEndOffset(log),
         isStopped,
-        owner.hasLostVotes(log),
+        owner.getVoteHistory(log),
         decisionCount);
   }
 

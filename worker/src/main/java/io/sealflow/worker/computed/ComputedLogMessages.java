@@ -15,7 +15,6 @@ public final class ComputedLogMessages implements MessageCatalog {
    *
    * @param storedOffset the end of its entries, those from before its restart included
    * @param isStopped whether the sender has stopped; its vote then only reveals a mismatch
-   * @param hasLostVotes see {@link ComputedLogs#setVotesLost}
    * @param decisionCount the poison decisions under which the sender computes the log
    */
   public record Vote(
@@ -24,7 +23,7 @@ public final class ComputedLogMessages implements MessageCatalog {
       long committedOffset,
       long storedOffset,
       boolean isStopped,
-      boolean hasLostVotes,
+      VoteHistory history,
       int decisionCount) {}
 
   /** An entry with the running hash that includes it. */

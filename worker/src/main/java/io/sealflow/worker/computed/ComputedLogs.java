@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +36,7 @@ public final class ComputedLogs implements CommittedLogs {
   private final Map<LogId, ComputedLog> logs = new LinkedHashMap<>();
   private final Set<ComputedLog> unsyncedLogs = new LinkedHashSet<>();
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
-  private final Set<LogId> logsWithLostVotes = new HashSet<>();
+  private final Map<LogId, VoteHistory> voteHistories = new HashMap<>();
   private boolean isSyncing;
   private long mismatchCount;
 
@@ -88,19 +87,12 @@ public final class ComputedLogs implements CommittedLogs {
     }
   }
 
-  /**
-   * Declares whether this node has taken over {@code log} without the entries of its predecessor.
-   */
-  public void setVotesLost(LogId log, boolean isLost) {
-    if (isLost) {
-      logsWithLostVotes.add(log);
-    } else {
-      logsWithLostVotes.remove(log);
-    }
+  public void setVoteHistory(LogId log, VoteHistory history) {
+    voteHistories.put(log, history);
   }
 
-  boolean hasLostVotes(LogId log) {
-    return logsWithLostVotes.contains(log);
+  VoteHistory getVoteHistory(LogId log) {
+    return voteHistories.getOrDefault(log, VoteHistory.UNVERIFIED);
   }
 
   public long getMismatchCount() {

@@ -17,7 +17,7 @@ final class PeerVotes {
   private long mismatchOffset;
   private OptionalLong minStoredOffset = OptionalLong.empty();
   private long minJournalEndOffset = Long.MAX_VALUE;
-  private boolean hasLostVotes;
+  private VoteHistory history = VoteHistory.UNVERIFIED;
 
   /**
    * Returns the least end of the peer's entries since this replica started, if a vote has arrived.
@@ -36,9 +36,9 @@ final class PeerVotes {
     return minJournalEndOffset;
   }
 
-  /** Returns whether that was so at the time of {@link #getMinJournalEndOffset}. */
-  boolean hasLostVotes() {
-    return hasLostVotes;
+  /** Returns the peer's history at the time of {@link #getMinJournalEndOffset}. */
+  VoteHistory getHistory() {
+    return history;
   }
 
   void clearDeferredVotes() {
@@ -46,8 +46,8 @@ final class PeerVotes {
   }
 
   void recordStoredOffset(Vote vote) {
-    if (hasLostVotes != vote.hasLostVotes()) {
-      hasLostVotes = vote.hasLostVotes();
+    if (history != vote.history()) {
+      history = vote.history();
       minJournalEndOffset = Long.MAX_VALUE;
     }
     minJournalEndOffset =

@@ -5,6 +5,7 @@ import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.computed.VoteHistory;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.function.Predicate;
@@ -17,31 +18,37 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The replica has processed all input that existed at its start.
- *   <li>It has computed all entries that both peers hold, and at most one of the three has started
- *       without the shard's files. The other voter for each entry is then among them.
+ *   <li>It has computed all entries that both peers hold, and either no replica's history is {@link
+ *       VoteHistory#LOST} or both peers' are {@link VoteHistory#COMPLETE}. The other voter for each
+ *       entry is then among them, even if one further disk is an undetected copy.
  * </ul>
  */
 public final class VoteRecovery {
   private static final String FILE_NAME = CheckpointStore.REPLICA_PREFIX + "votes";
 
   /** How a process has got a shard. */
-  public enum Origin {
+  public sealed interface Origin {
     /** It is among the first replicas of the shard. */
-    NEW_SHARD,
-    /** The shard is older than the process, and younger than the contents of its disk. */
-    MISSED_STAGE,
+    record NewShard() implements Origin {}
+
+    /** The shard is older than the process, and younger than the disk that an earlier one left. */
+    record MissedStage(long storedIncarnation) implements Origin {}
+
     /** The shard's files must exist, unless they were on another node or disk. */
-    STARTED_STAGE
+    record StartedStage() implements Origin {}
   }
 
-  /** The stored form of {@link ComputedLogs#setVotesLost}. */
-  public record Contents(boolean hasLostVotes) {}
+  /** The stored state, and the process that has written it. */
+  public record Contents(boolean hasLostVotes, long incarnation) {}
 
   private final ShardContext context;
   private final CheckpointStore store;
   private final ComputedLogs logs;
-  private boolean isRecovered;
-  private boolean hasLostVotes;
+  private VoteHistory history = VoteHistory.LOST;
+
+  /** The previous process's state, until the metadata tells whether the disk is current. */
+  private @Nullable Contents uncheckedContents;
+
   private EventLoop.@Nullable Timer endQuery;
 
   /** Tests whether a frontier includes the input at the start; null while that is unknown. */
@@ -51,17 +58,25 @@ public final class VoteRecovery {
     this.context = context;
     this.store = store;
     this.logs = logs;
-    isRecovered = origin == Origin.NEW_SHARD;
     Contents stored = store.readReplicaFile(FILE_NAME, Contents.class);
-    setVotesLost(
-        stored == null
-            ? origin == Origin.STARTED_STAGE && store.getDirectory().listNames().isEmpty()
-            : stored.hasLostVotes,
-        stored == null);
+    if (stored == null && origin instanceof Origin.MissedStage(long storedIncarnation)) {
+      stored = new Contents(false, storedIncarnation);
+    }
+    if (origin instanceof Origin.NewShard) {
+      setHistory(VoteHistory.COMPLETE);
+    } else if (stored == null) {
+      // Earlier releases did not write the file.
+      boolean isEmpty = store.getDirectory().listNames().isEmpty();
+      setHistory(isEmpty ? VoteHistory.LOST : VoteHistory.UNVERIFIED);
+    } else {
+      uncheckedContents = stored;
+      publishHistory();
+      checkDisk();
+    }
   }
 
   boolean isRecovered() {
-    return isRecovered;
+    return history == VoteHistory.COMPLETE;
   }
 
   /**
@@ -71,22 +86,23 @@ public final class VoteRecovery {
    *     stored failure; 0 if there is none
    */
   void updateState(ReplicaRun run, long stoppedIncarnation) {
-    NodeRecord node = context.metadata().getNode(context.node().node().id());
+    checkDisk();
+    NodeRecord node = findRegistration();
     // Metadata that names this process includes each step that an earlier one has applied.
-    if (isRecovered || node == null || node.incarnation() != context.node().incarnation()) {
+    if (isRecovered() || node == null) {
       return;
     }
     if (includesStartInput == null && endQuery == null) {
       findStartInput();
     }
-    isRecovered =
+    boolean isRecovered =
         (stoppedIncarnation != 0 && stoppedIncarnation == node.previousIncarnation())
             || (includesStartInput != null && includesStartInput.test(run.getCompletedFrontier()))
             || run.getOutputs().stream()
                 .allMatch(log -> log.getPosition().offset() >= log.getPeerStoredOffset());
     if (isRecovered) {
       close();
-      setVotesLost(false, hasLostVotes);
+      setHistory(VoteHistory.COMPLETE);
     }
   }
 
@@ -94,13 +110,29 @@ public final class VoteRecovery {
     close();
     endQuery = null;
     includesStartInput = null;
-    isRecovered = false;
-    setVotesLost(true, !hasLostVotes);
+    setHistory(VoteHistory.LOST);
   }
 
   void close() {
     if (endQuery != null) {
       endQuery.cancel();
+    }
+  }
+
+  private @Nullable NodeRecord findRegistration() {
+    NodeRecord node = context.metadata().getNode(context.node().node().id());
+    return node != null && node.incarnation() == context.node().incarnation() ? node : null;
+  }
+
+  /** A disk that the node's previous process has not written is an old copy. */
+  private void checkDisk() {
+    Contents stored = uncheckedContents;
+    NodeRecord node = findRegistration();
+    if (stored != null && node != null) {
+      boolean isCurrent =
+          stored.incarnation == node.previousIncarnation()
+              || stored.incarnation == node.incarnation();
+      setHistory(isCurrent && !stored.hasLostVotes ? VoteHistory.UNVERIFIED : VoteHistory.LOST);
     }
   }
 
@@ -129,12 +161,18 @@ public final class VoteRecovery {
     }
   }
 
-  private void setVotesLost(boolean isLost, boolean isChanged) {
-    hasLostVotes = isLost;
-    context.getOutputLogs().forEach(log -> logs.setVotesLost(log, isLost));
-    if (isChanged) {
-      store.writeReplicaFile(FILE_NAME, Contents.class, new Contents(isLost));
+  private void setHistory(VoteHistory newHistory) {
+    history = newHistory;
+    uncheckedContents = null;
+    publishHistory();
+    Contents contents = new Contents(history == VoteHistory.LOST, context.node().incarnation());
+    if (!contents.equals(store.readReplicaFile(FILE_NAME, Contents.class))) {
+      store.writeReplicaFile(FILE_NAME, Contents.class, contents);
       store.syncReplicaFile(FILE_NAME);
     }
+  }
+
+  private void publishHistory() {
+    context.getOutputLogs().forEach(log -> logs.setVoteHistory(log, history));
   }
 }

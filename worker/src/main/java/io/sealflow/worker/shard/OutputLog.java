@@ -129,7 +129,7 @@ public interface OutputLog {
 
   /**
    * Returns an offset beyond which each peer had no entry at some time after this node started, or
-   * {@link Long#MAX_VALUE} if that is unknown, or two replicas have lost their entries.
+   * {@link Long#MAX_VALUE} if that is unknown, or both voters of an entry may have lost it.
    */
   default long getPeerStoredOffset() {
     return Long.MAX_VALUE;

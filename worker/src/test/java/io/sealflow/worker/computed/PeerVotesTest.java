@@ -33,6 +33,13 @@ class PeerVotesTest {
 
   private void recordVote(long storedOffset, boolean isStopped) {
     votes.recordStoredOffset(
-        new Vote(LOG, OutputPosition.START, COMMITTED_OFFSET, storedOffset, isStopped, false, 0));
+        new Vote(
+            LOG,
+            OutputPosition.START,
+            COMMITTED_OFFSET,
+            storedOffset,
+            isStopped,
+            VoteHistory.COMPLETE,
+            0));
   }
 }
