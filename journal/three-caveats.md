@@ -30,9 +30,11 @@ from retentions, and compares those with the ones in effect.
 |---|---|
 | Admit no producers | Rejected, except for keys of -0.0. It stops ingest, and with it the sinks that are right |
 | Stop the affected shards | Not built. A barrier covers all saved input, so the old rules would compute the same records at the replacement. It needs a barrier for each stage |
-| Withhold the affected sinks | Chosen. `RuleCorrections` names the corrected components, and the leader stores the sinks behind them. Producers wait until that is stored |
+| Withhold the affected sinks | Built, and removed. The old rules still computed, and their records were delivered after the replacement: a `latest` join gave 300 instead of 400 |
+| A second barrier for the affected stages | Not built. A new plan can fuse components from both sides of it into one stage |
+| Hold the affected sources | Chosen. Offsets of different sources are independent, so one barrier suffices. Ingest nodes serve no entry of a writer that was admitted after the hold, steps omit those sources, and the barrier ends before the held entries |
 
-So the old rules still compute while a sink is withheld, and those records are delivered once the operator has replaced or accepted the deployment. The status says so.
-A withheld sink deletes nothing, and its retention starts anew afterwards. Otherwise its records would expire before anyone could read them.
+The hold names epochs and not offsets, so it needs no recovery of the logs, and a node that stores a held entry also knows the hold. Producers wait only until it is stored.
+The cost is that a sink with right results also waits if it reads a held source.
 
 Tests: `QuietCursorTest`, `UnreadSinkTest`, `RuleUpgradeTest`, `KafkaExportTest`.

@@ -13,7 +13,6 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
-import io.sealflow.protocol.metadata.WithheldSinks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -125,13 +124,7 @@ public final class SinkConsumers {
 
   /** Precedes the creation of a subscription, which would retain the sink's records for good. */
   private CompletableFuture<ConsumerOptions> validateOptions(ConsumerOptions options) {
-    if (WithheldSinks.containsSink(metadata, options.sink())) {
-      throw new ConsumerException(
-          ConsumerException.Code.UNAVAILABLE,
-          ("the sink '%s' is withheld, because the rules of an earlier release can give it wrong"
-                  + " records; 'sealflow cluster status' names the remedy for outdated_rules")
-              .formatted(options.sink()));
-    }
+
     Cursor cursor = options.cursor();
     return cursor == null
         ? CompletableFuture.completedFuture(options)

@@ -12,7 +12,6 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
-import io.sealflow.protocol.metadata.WithheldSinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -84,7 +83,6 @@ final class SinkFetcher {
   private boolean startsAtOldest;
 
   private boolean isStopped;
-  private boolean isWithheld;
 
   SinkFetcher(
       EventLoop loop,
@@ -217,7 +215,7 @@ final class SinkFetcher {
 
   private void updatePause() {
     boolean isFull = queuedBytes.get() >= MAX_QUEUED_BYTES;
-    subscriptions.forEach(subscription -> subscription.setPaused(isFull || isWithheld));
+    subscriptions.forEach(subscription -> subscription.setPaused(isFull));
   }
 
   private void checkPosition() {
@@ -225,10 +223,7 @@ final class SinkFetcher {
       return;
     }
     endQuery.checkVersion();
-    if (isWithheld != WithheldSinks.containsSink(metadata, sinkLogs.name())) {
-      isWithheld = !isWithheld;
-      updatePause();
-    }
+
     if (advanceToRetainedEntries()) {
       closeSubscriptions();
       subscribeToLogs();

@@ -7,6 +7,7 @@ import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.util.Arrays;
 import java.util.List;
@@ -15,23 +16,31 @@ import org.jspecify.annotations.Nullable;
 /**
  * The written logs of a node's ingest role and the computed logs of its worker role. None is served
  * until the metadata lists this start of the node: older metadata may lack the timeline that a
- * restore has begun, and a stream keeps its first timeline.
+ * restore has begun, and a stream keeps its first timeline. The new entries of {@link HeldSources}
+ * are not served.
  */
 final class StoredLogs implements CommittedLogs {
   private final CommittedLogs[] roles;
+  private final ClusterMetadata metadata;
   private boolean isRegistered;
+  private boolean hasHeldSources;
 
   StoredLogs(NodeContext context, ClusterMetadata metadata, List<CommittedLogs> roles) {
     this.roles = roles.toArray(CommittedLogs[]::new);
+    this.metadata = metadata;
     metadata.addListener(
         _ -> {
           NodeRecord node = metadata.getNode(context.node().id());
           isRegistered |= node != null && node.incarnation() == context.incarnation();
+          hasHeldSources = !HeldSources.getHolds(metadata).isEmpty();
         });
   }
 
   @Override
   public @Nullable LogEntry readCommitted(LogId log, long offset) {
+    if (offset >= getReadLimit(log)) {
+      return null;
+    }
     for (int index = 0; isRegistered && index < roles.length; index++) {
       LogEntry entry = roles[index].readCommitted(log, offset);
       if (entry != null) {
@@ -56,7 +65,11 @@ final class StoredLogs implements CommittedLogs {
     for (int index = 0; isRegistered && index < roles.length; index++) {
       offset = Math.max(offset, roles[index].getCommittedOffset(log));
     }
-    return offset;
+    return Math.min(offset, getReadLimit(log));
+  }
+
+  private long getReadLimit(LogId log) {
+    return hasHeldSources ? HeldSources.getReadLimit(metadata, log) : Long.MAX_VALUE;
   }
 
   @Override

@@ -64,10 +64,11 @@ class RuleUpgradeTest {
         payments: {fields: {time: timestamp, key: int64}, seal: [time], session_timeout: never}
         live: {fields: &rate {time: timestamp, key: int64, total: int64}, seal: [time], session_timeout: never}
         history: {fields: *rate, seal: [], session_timeout: never}
+        refunds: {fields: {key: int64}, session_timeout: never}
       components:
         rates: {type: union, inputs: [live, history]}
         result: {type: join, kind: latest, inputs: {left: payments, right: rates}, on: [key]}
-      sinks: [{stream: result, retention: 30s}, payments]
+      sinks: [{stream: result, retention: 30s}, refunds]
       """;
 
   private final Simulation simulation = new Simulation(1);
@@ -216,22 +217,22 @@ class RuleUpgradeTest {
     assertThat(getProblems())
         .singleElement()
         .asString()
-        .contains("OUTDATED_RULES", "AMBIGUOUS_TIME", "[result]");
-    assertThatThrownBy(this::readTotals).hasMessageContaining("is withheld");
+        .contains("OUTDATED_RULES", "AMBIGUOUS_TIME", "[payments, fees]");
   }
 
   @Test
-  void affectedSinkIsWithheldUntilTheRulesAreAccepted() {
-    Producer payments = deployLatestJoinWithState();
+  void affectedSourceIsHeldUntilTheRulesAreAccepted() {
+    deployLatestJoinWithState();
     SinkConsumer earlier = waitFor(client.openConsumer(ConsumerOptions.of("result")));
     restartNodes();
-    waitFor(payments.send(List.of(20L, 1L)));
+    waitFor(openProducer("payments").send(List.of(20L, 1L)));
+    waitFor(openProducer("refunds").send(List.of(7L)));
     restartNodes();
     simulation.runFor(Duration.ofMinutes(1));
 
-    assertThatThrownBy(this::readTotals).hasMessageContainingAll("UNAVAILABLE", "outdated_rules");
+    assertThat(readTotals()).isEmpty();
     assertThat(HourlyTotalsJob.pollBatch(earlier)).isNull();
-    assertThat(readColumn("payments", "key")).containsExactly(1L);
+    assertThat(readColumn("refunds", "key")).containsExactly(7L);
 
     cluster.disableRuleUpgrade();
     simulation.getNodes().forEach(SimulatedNode::restart);
@@ -243,10 +244,12 @@ class RuleUpgradeTest {
   }
 
   @Test
-  void affectedSinkIsWithheldUntilThePipelineIsReplaced() {
-    Producer payments = deployLatestJoinWithState();
+  void eventsThatArriveBeforeTheReplacementGetTheNewRules() {
+    deployLatestJoinWithState();
     restartNodes();
     assertThat(getProblems()).singleElement().asString().contains("--accept result");
+    sendPaymentBeforeItsRate(openProducer("payments"));
+    restartNodes();
 
     ReplacementClient replacements = new ReplacementClient(client);
     var status = waitFor(replacements.getStatus());
@@ -258,7 +261,6 @@ class RuleUpgradeTest {
             new CheckedChange.Overrides(Set.of("result"), Set.of()));
     assertThat(checked.refusals()).isEmpty();
     waitFor(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
-    sendPaymentBeforeItsRate(payments);
 
     assertThat(readTotals()).containsExactly(400L);
     assertThat(getProblems()).isEmpty();
@@ -289,11 +291,10 @@ class RuleUpgradeTest {
     assertThatThrownBy(() -> openProducer("readings")).hasMessageContaining("OPEN_FAILED");
   }
 
-  private Producer deployLatestJoinWithState() {
-    Producer payments = deployPipeline(LATEST_JOIN, RuleVersion.V3);
+  private void deployLatestJoinWithState() {
+    deployBundle(LATEST_JOIN, RuleVersion.V3);
     waitFor(openProducer("live").send(List.of(30L, 1L, 300L)));
     simulation.runFor(Duration.ofSeconds(2));
-    return payments;
   }
 
   private void sendPaymentBeforeItsRate(Producer payments) {

@@ -24,6 +24,7 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -406,7 +407,13 @@ final class LogController {
       recoveryDependencyOffset = dependencyOffset;
       long minEndOffset = Math.max(getAwaitedOffset(), dependencyOffset);
       recovery =
-          new LogRecovery(context.getNetwork(), context.getLoop(), sendLimiter, log, minEndOffset);
+          new LogRecovery(
+              context.getNetwork(),
+              context.getLoop(),
+              sendLimiter,
+              log,
+              minEndOffset,
+              HeldSources.getRequiredVersion(context.getMetadata(), id));
     }
     LogRecovery.Result result =
         recovery.getResult() != null ? recovery.getResult() : findEndOfWriter(log, recovery);
@@ -448,7 +455,13 @@ final class LogController {
     long closedStep = SealLimits.isLarge(getClosure().region()) ? getClosure().lastStep() : 0;
     LogMessages.LogUpdate update =
         new LogMessages.LogUpdate(
-            log, 0, rollAdvised, closedStep, context.getMetadata().getMarkArchive(id).getVersion());
+            log,
+            0,
+            rollAdvised,
+            closedStep,
+            Math.max(
+                context.getMetadata().getMarkArchive(id).getVersion(),
+                HeldSources.getRequiredVersion(context.getMetadata(), id)));
     for (int nodeId : requireNonNull(log.getOpenSegment()).getNodeIds()) {
       context.getNetwork().getPeer(nodeId).send(update);
     }

@@ -65,6 +65,10 @@ final class LogRecovery {
   private final WrittenLog log;
   private final Segment segment;
   private final long minEndOffset;
+
+  /** The metadata version without which a replica ignores the record. */
+  private final long requiredVersion;
+
   private final Map<Integer, TailReport> reports = new TreeMap<>();
   private long targetOffset = NO_TARGET;
   private @Nullable ProducerState targetState;
@@ -84,7 +88,9 @@ final class LogRecovery {
       EventLoop loop,
       RecordSendLimiter sendLimiter,
       WrittenLog log,
-      long minEndOffset) {
+      long minEndOffset,
+      long requiredVersion) {
+    this.requiredVersion = requiredVersion;
     this.minEndOffset = minEndOffset;
     this.network = network;
     this.loop = loop;
@@ -222,7 +228,8 @@ final class LogRecovery {
 
   private void sendUpdates() {
     hasSentUpdates = true;
-    LogMessages.LogUpdate update = new LogMessages.LogUpdate(log, targetOffset, false, 0, 0);
+    LogMessages.LogUpdate update =
+        new LogMessages.LogUpdate(log, targetOffset, false, 0, requiredVersion);
     segment.replicas().forEach(replica -> network.getPeer(replica.nodeId()).send(update));
   }
 

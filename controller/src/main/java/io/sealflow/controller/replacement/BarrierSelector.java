@@ -11,6 +11,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
@@ -113,7 +114,8 @@ final class BarrierSelector {
                   start.getOffset(log),
                   metadata.getClosure(source).getOffset(index),
                   metadata.getTruncationOffset(log),
-                  progress.getCommittedOffset(log))
+                  Math.min(
+                      progress.getCommittedOffset(log), HeldSources.getReadLimit(metadata, log)))
               .max()
               .orElseThrow();
     }

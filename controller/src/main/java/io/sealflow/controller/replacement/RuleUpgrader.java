@@ -15,10 +15,9 @@ import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.Replacement;
-import io.sealflow.protocol.metadata.WithheldSinks;
-import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replaces a deployment of an earlier release by the same files if the present rules correct its
  * results and no state is lost. Committed output must replay by its own rules, so only a barrier
- * can change them. If that is refused or fails, the affected sinks become {@link WithheldSinks}.
+ * can change them. Until then, the affected sources are {@link HeldSources}, so that those rules
+ * get no new event.
  */
 public final class RuleUpgrader {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
@@ -89,7 +89,7 @@ public final class RuleUpgrader {
     RuleUpgrader upgrader = new RuleUpgrader(context, service, planner);
     if (upgrader.planning.isDone()
         && upgrader.planning.join() instanceof Outcome.Unneeded
-        && upgrader.getWithheldSinks().isEmpty()) {
+        && upgrader.getHeldSources().isEmpty()) {
       return;
     }
     context.getProblems().addFinder(Problem.Kind.RULE_UPGRADE, upgrader::describeProgress);
@@ -98,11 +98,11 @@ public final class RuleUpgrader {
     upgrader.scheduleCheck(() -> startUpgrade(context, service, planner, membership));
   }
 
-  /** If the plans cannot even be compared, any sink may be affected. */
+  /** If the plans cannot even be compared, any source may be affected. */
   private CompletableFuture<Outcome> startPlanning() {
     Deployment deployment = Objects.requireNonNull(metadata.getDeployment());
-    List<String> sinks =
-        metadata.getVersions().getActive().sinks().stream().map(Sink::name).toList();
+    List<String> sources =
+        metadata.getVersions().getActive().sources().stream().map(this::getSourceName).toList();
     return planner
         .planUpgrade(service.createStatus(), emptySources, () -> metadata.decodeBundle(deployment))
         .exceptionally(
@@ -110,7 +110,7 @@ public final class RuleUpgrader {
                 new Outcome.Refused(
                     String.valueOf(
                         Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage()),
-                    sinks,
+                    sources,
                     false));
   }
 
@@ -145,7 +145,7 @@ public final class RuleUpgrader {
   }
 
   private void checkUpgrade() {
-    if (outcome instanceof Outcome.Unneeded && areSinksStored()) {
+    if (outcome instanceof Outcome.Unneeded && areHoldsStored()) {
       return;
     }
     if (!isStarting && !isRunning && !emptySources.equals(findEmptySources())) {
@@ -156,32 +156,42 @@ public final class RuleUpgrader {
       return;
     }
     outcome = planning.join();
-    if (outcome instanceof Outcome.Refused refused) {
+    if (!areHoldsStored()) {
+      storeHolds(outcome.affectedSources());
+    } else if (outcome instanceof Outcome.Refused refused) {
       failure = refused.reason();
     } else if (outcome instanceof Outcome.Planned planned) {
       advanceUpgrade(planned);
     }
-    if (!areSinksStored()) {
-      Transaction transaction = context.getStore().beginTransaction();
-      transaction.put(new WithheldSinks(version, findSinksToWithhold()));
-      context.getStore().commit(transaction, _ -> {});
-    }
   }
 
-  private List<String> getWithheldSinks() {
-    WithheldSinks stored = metadata.getRecord(WithheldSinks.KEY, WithheldSinks.class);
-    return stored == null || stored.pipelineVersion() != version ? List.of() : stored.sinks();
+  private void storeHolds(List<String> names) {
+    List<HeldSources.Hold> holds =
+        metadata.getVersions().getActive().sources().stream()
+            .filter(source -> names.contains(getSourceName(source)))
+            .map(
+                source ->
+                    Objects.requireNonNullElseGet(
+                        HeldSources.findHold(metadata, source),
+                        () -> HeldSources.Hold.createNow(metadata, source)))
+            .toList();
+    Transaction transaction = context.getStore().beginTransaction();
+    context.getStore().commit(transaction.put(new HeldSources(version, holds)), _ -> {});
   }
 
-  /** Until the first attempt of this leader has ended, the decision of its predecessor stays. */
-  private List<String> findSinksToWithhold() {
-    return outcome == null || (outcome instanceof Outcome.Planned && failure == null)
-        ? getWithheldSinks()
-        : outcome.affectedSinks();
+  private String getSourceName(int source) {
+    return metadata.getVersions().topology().sources().get(source).name();
   }
 
-  private boolean areSinksStored() {
-    return findSinksToWithhold().equals(getWithheldSinks());
+  private List<String> getHeldSources() {
+    return HeldSources.getHolds(metadata).stream()
+        .map(hold -> getSourceName(hold.source()))
+        .toList();
+  }
+
+  private boolean areHoldsStored() {
+    return outcome == null
+        || Set.copyOf(outcome.affectedSources()).equals(Set.copyOf(getHeldSources()));
   }
 
   private boolean mustPrecedeEvents(Source source) {
@@ -192,11 +202,11 @@ public final class RuleUpgrader {
     boolean isFirstAttempt =
         failure == null
             && context.getLoop().getMonotonicNanos() - startNanos < ADMISSION_TIMEOUT.toNanos();
-    return !areSinksStored()
+    return !areHoldsStored()
         || (isEmpty && (isFirstAttempt || isStarting || isRunning))
         || (mayHaveNegativeZeroKeys(source)
             && (isFirstAttempt || outcome instanceof Outcome.Refused))
-        || (isFirstAttempt && outcome == null);
+        || (outcome == null && (isFirstAttempt || getHeldSources().isEmpty()));
   }
 
   /** Clients send -0.0 as 0.0, which continues the state of that key only after the switch. */
@@ -256,7 +266,7 @@ public final class RuleUpgrader {
       service.requireRunningShards();
       changes.next().accept(transaction);
     } catch (ControlException refusal) {
-      // A refusal has paused no output, and sinks are withheld until the next attempt.
+      // A refusal has paused no output, and sources are held until the next attempt.
       recordFailure(String.valueOf(refusal.getMessage()), MIN_RETRY_DELAY_NANOS);
       return;
     }
@@ -312,9 +322,9 @@ public final class RuleUpgrader {
   private Stream<String> describeFailure() {
     return isVersionActive() && failure != null
         ? Stream.of(
-            "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. The sinks "
-                + findSinksToWithhold()
-                + " deliver nothing until you deploy it again with --replace, or accept those rules with the setting 'rule_upgrade: manual'. Either delivers the records that those rules have computed until then."
+            "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. New events of the sources "
+                + getHeldSources()
+                + " are saved, but not processed until you deploy it again with --replace, or accept those rules with the setting 'rule_upgrade: manual'."
                 + (outcome instanceof Outcome.Refused && outcome.hasNegativeZeroKeys()
                     ? " Its sources with a float64 field admit no producer meanwhile."
                     : "")

@@ -17,8 +17,8 @@ public interface UpgradePlanner {
 
   /** What the rules of this release mean for a deployment. */
   sealed interface Outcome {
-    /** Returns the sinks whose records they can correct. */
-    default List<String> affectedSinks() {
+    /** Returns the sources of the sinks whose records they can correct. */
+    default List<String> affectedSources() {
       return List.of();
     }
 
@@ -31,7 +31,7 @@ public interface UpgradePlanner {
     record Unneeded() implements Outcome {}
 
     /** It cannot switch to them without an operator. */
-    record Refused(String reason, List<String> affectedSinks, boolean hasNegativeZeroKeys)
+    record Refused(String reason, List<String> affectedSources, boolean hasNegativeZeroKeys)
         implements Outcome {}
 
     /** It can switch to {@code bundle} with all its state. */
@@ -39,7 +39,7 @@ public interface UpgradePlanner {
         Bundle bundle,
         Topology topology,
         Map<String, ComponentStart> components,
-        List<String> affectedSinks,
+        List<String> affectedSources,
         boolean hasNegativeZeroKeys)
         implements Outcome {}
   }

@@ -9,6 +9,7 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SealSource;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -66,7 +67,8 @@ public final class StepCommitter {
     progress.setChangeListener(this::requestStep);
     context.addMetadataListener(
         change -> {
-          if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+          if (change.affects(RecordKey.Kind.REPLACEMENT)
+              || change.affects(RecordKey.Kind.HELD_SOURCES)) {
             requestStep();
           }
         });
@@ -136,6 +138,7 @@ public final class StepCommitter {
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     List<SourceProgress> sources = new ArrayList<>(progress.getSources());
     Collections.rotate(sources, -firstSourceIndex);
+    sources.removeIf(this::isHeld);
     long stepBytes = 0;
     for (SourceProgress source : sources) {
       if (stepBytes >= MAX_STEP_BYTES) {
@@ -170,6 +173,10 @@ public final class StepCommitter {
     lastStepNanos = context.getLoop().getMonotonicNanos();
     Transaction transaction = addStep(context.getStore().beginTransaction(), advances);
     context.getStore().commit(transaction, this::handleOutcome);
+  }
+
+  private boolean isHeld(SourceProgress source) {
+    return HeldSources.findHold(context.getMetadata(), source.getIndex()) != null;
   }
 
   private int getMaxShardCount() {
@@ -237,10 +244,10 @@ public final class StepCommitter {
     if (advance == null) {
       return new Done();
     }
-    if (context.getMetadata().isSwitching()) {
+    if (context.getMetadata().isSwitching() || isHeld(source)) {
       throw new ControlException(
           Code.CONFLICT,
-          "steps pause while the pipeline is being replaced; repeat the command afterwards");
+          "steps pause while the pipeline is being replaced or has outdated rules; repeat the command afterwards");
     }
     int memberCount = source.getMemberCount();
     if (memberCount > 0) {

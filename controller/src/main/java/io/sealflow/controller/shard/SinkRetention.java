@@ -11,7 +11,6 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
 import io.sealflow.protocol.metadata.SinkSubscription;
-import io.sealflow.protocol.metadata.WithheldSinks;
 import io.sealflow.protocol.topology.Sink;
 import java.util.Arrays;
 import java.util.List;
@@ -77,13 +76,7 @@ final class SinkRetention {
   long[] computeLimits(
       int sink, List<LogPosition> ends, RecordEnds recordEnds, Transaction transaction) {
     Sink definition = Objects.requireNonNull(metadata.getTopology()).sinks().get(sink);
-    if (WithheldSinks.containsSink(metadata, definition.name())) {
-      // Nobody can read its records, so their retention starts anew afterwards.
-      metadata
-          .getRecords(RecordKey.Kind.RETENTION_SAMPLE, sink, RetentionSample.class)
-          .forEach(sample -> transaction.delete(sample.getKey()));
-      return new long[ends.size()];
-    }
+
     long retentionMillis = definition.retentionMillis();
     List<SinkSubscription> subscriptions =
         metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, sink, SinkSubscription.class);

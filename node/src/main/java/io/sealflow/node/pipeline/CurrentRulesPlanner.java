@@ -15,6 +15,7 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.RuleCorrections;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.topology.Bundle;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,9 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
               active, Bundles.planDespiteDiagnostics(active), isReplacement);
       invalid.getDiagnostics().forEach(error -> names.add(requireNonNull(error.component())));
       return new Outcome.Refused(
-          String.valueOf(invalid.getMessage()), findSinks(activePlan, names), hasNegativeZeroKeys);
+          String.valueOf(invalid.getMessage()),
+          findSources(activePlan, names),
+          hasNegativeZeroKeys);
     }
     Set<String> names =
         RuleCorrections.findCorrectedNames(active, StoredPlans.read(planned), isReplacement);
@@ -61,11 +64,30 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
     CheckedChange checked =
         CheckedChange.check(status, active, planned, CheckedChange.Overrides.NONE, emptySources);
     ReplacementClient.Change change = checked.change();
-    List<String> sinks = findSinks(activePlan, names);
+    List<String> sources = findSources(activePlan, names);
     return checked.refusals().isEmpty()
         ? new Outcome.Planned(
-            change.bundle(), change.topology(), change.components(), sinks, hasNegativeZeroKeys)
-        : new Outcome.Refused(String.join("; ", checked.refusals()), sinks, hasNegativeZeroKeys);
+            change.bundle(), change.topology(), change.components(), sources, hasNegativeZeroKeys)
+        : new Outcome.Refused(String.join("; ", checked.refusals()), sources, hasNegativeZeroKeys);
+  }
+
+  /** Returns the sources of the sinks that depend on one of {@code names}. */
+  private static List<String> findSources(Plan plan, Set<String> names) {
+    Set<String> streams = new HashSet<>();
+    for (String sink : findSinks(plan, names)) {
+      streams.add(sink);
+      for (String name : plan.graph().findUpstreamComponents(sink)) {
+        plan.graph()
+            .getPipeline()
+            .getComponent(name)
+            .getInputs()
+            .forEach(input -> streams.add(input.stream()));
+      }
+    }
+    return plan.topology().sources().stream()
+        .map(source -> source.name())
+        .filter(streams::contains)
+        .toList();
   }
 
   /** Returns the sinks that depend on one of the sources or components {@code names}. */

@@ -129,7 +129,8 @@ public final class LogMessages implements MessageCatalog {
    * @param closedStep 0, or the step whose closed region the record's marks may lack. A replica
    *     that has not seen it ignores the update.
    * @param archiveVersion 0, or the metadata version whose archived marks the record's marks may
-   *     lack. A replica that has not seen it ignores the update too.
+   *     lack, or that limits the reads of a held source. A replica that has not seen it ignores the
+   *     update too.
    */
   @MessageType(id = 104)
   public record LogUpdate(

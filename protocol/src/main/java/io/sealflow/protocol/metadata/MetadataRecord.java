@@ -31,7 +31,7 @@ public sealed interface MetadataRecord
         ReleasedLogEnds,
         ArchivedMarkPage,
         ProducerOpening,
-        WithheldSinks,
+        HeldSources,
         ReleasedCursorAcceptance {
   RecordKey getKey();
 }

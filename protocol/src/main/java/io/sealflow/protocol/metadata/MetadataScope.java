@@ -18,7 +18,6 @@ public enum MetadataScope {
           TRUNCATION,
           TIMELINE,
           PIPELINE_VERSION,
-          WITHHELD_SINKS,
           ENDED_TOPOLOGY ->
           this != WRITER;
       case BUNDLE_CHUNK,
@@ -37,6 +36,7 @@ public enum MetadataScope {
           ARCHIVED_MARK_PAGE,
           POISON_DECISIONS,
           REPLACEMENT,
+          HELD_SOURCES,
           HANDOVER ->
           this == NODE;
     };

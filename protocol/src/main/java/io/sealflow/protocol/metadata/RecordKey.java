@@ -35,7 +35,7 @@ public record RecordKey(Kind kind, int first, int second, String name)
     RELEASED_LOG_ENDS,
     ARCHIVED_MARK_PAGE,
     PRODUCER_OPENING,
-    WITHHELD_SINKS,
+    HELD_SOURCES,
     RELEASED_CURSOR_ACCEPTANCE
   }
 
