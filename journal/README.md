@@ -97,6 +97,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Three caveats that were faults](three-caveats.md)
 - [Ties are broken by all fields](tie-order.md)
 - [Microsecond timestamps](timestamp-precision.md)
+- [Decimals](decimals.md)
 - [Data that lacks a fact](undecidable-data.md)
 
 ## Measurements

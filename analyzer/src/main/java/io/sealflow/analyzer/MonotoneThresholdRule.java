@@ -4,7 +4,6 @@ import io.sealflow.analyzer.range.ExpressionRanges;
 import io.sealflow.analyzer.range.FiniteFloats;
 import io.sealflow.analyzer.range.Monotonicity;
 import io.sealflow.analyzer.range.Range;
-import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
@@ -129,7 +128,7 @@ final class MonotoneThresholdRule {
 
   private String describeViolation() {
     for (Aggregate aggregate : Expressions.getAggregates(threshold.when())) {
-      if (aggregate.function() == AggregateFunction.SUM && aggregate.type() != FieldType.INT64) {
+      if (aggregate.function() == AggregateFunction.SUM && !aggregate.type().isExactNumber()) {
         return "the rounding of a float64 sum depends on the order of its values";
       }
       if (aggregate.function() == AggregateFunction.SUM

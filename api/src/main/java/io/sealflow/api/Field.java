@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * A named, typed field of a stream.
  *
  * @param optional whether the value may be null
- * @param min inclusive lower bound: a Long for int64 and a Double for float64
+ * @param min inclusive lower bound: a Long for int64, the unscaled Long for a decimal, and a Double
+ *     for float64
  * @param max inclusive upper bound, of the same class as {@code min}
  */
 public record Field(
@@ -28,9 +29,13 @@ public record Field(
     return new Field(name, type, newOptional, min, max);
   }
 
-  /** Returns whether the int64 {@code value} is between {@code min} and {@code max}. */
+  /** Returns whether the int64 or unscaled decimal {@code value} is a value of this field. */
   public boolean containsLong(long value) {
-    return (min == null || value >= min.longValue()) && (max == null || value <= max.longValue());
+    return (min == null || value >= min.longValue())
+        && (max == null || value <= max.longValue())
+        && (!type.isDecimal()
+            || (value >= -FieldType.MAX_UNSCALED_DECIMAL
+                && value <= FieldType.MAX_UNSCALED_DECIMAL));
   }
 
   /** Returns whether the float64 {@code value} is between {@code min} and {@code max}. */

@@ -1,5 +1,7 @@
 package io.sealflow.api;
 
+import java.math.BigDecimal;
+
 /**
  * Writes the records of one output: set fields, then call {@link #emit}.
  *
@@ -26,6 +28,14 @@ public interface Output {
    */
   default Output setMicros(OutputField field, long epochMicros) {
     return setLong(field, Math.floorDiv(epochMicros, 1000));
+  }
+
+  /**
+   * Sets a decimal. It throws if {@code value} has more digits than the field, so round it with
+   * {@link BigDecimal#setScale(int, java.math.RoundingMode)}.
+   */
+  default Output setDecimal(OutputField field, BigDecimal value) {
+    throw new UnsupportedOperationException(getClass().getName() + " holds no decimals");
   }
 
   Output setDouble(OutputField field, double value);

@@ -1,5 +1,7 @@
 package io.sealflow.api;
 
+import java.math.BigDecimal;
+
 /** Field values. A getter throws if the value is null or the field has another type. */
 public interface Values {
   boolean isNull(InputField field);
@@ -10,6 +12,11 @@ public interface Values {
   /** Returns a timestamp in epoch microseconds. */
   default long getMicros(InputField field) {
     return Math.multiplyExact(getLong(field), 1000);
+  }
+
+  /** Returns a decimal, with the scale of its field. */
+  default BigDecimal getDecimal(InputField field) {
+    throw new UnsupportedOperationException(getClass().getName() + " holds no decimals");
   }
 
   double getDouble(InputField field);

@@ -7,10 +7,12 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.log.EventRules;
 import io.sealflow.protocol.topology.Source;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +63,13 @@ final class EventShapes {
         throw createError(
             "field '%s' is %s, but its value is the %s %s"
                 .formatted(field.name(), field.type(), value.getClass().getSimpleName(), value));
+      }
+      String problem =
+          value != null && field.type().isDecimal()
+              ? Decimals.findViolation(field.type(), value)
+              : null;
+      if (problem != null) {
+        throw createError("field '%s' is %s: %s".formatted(field.name(), value, problem));
       }
       characterCount += value instanceof String text ? text.length() : 0;
     }
@@ -199,6 +208,7 @@ final class EventShapes {
       case FLOAT64 -> isInteger || value instanceof Double || value instanceof Float;
       case BOOL -> value instanceof Boolean;
       case STRING -> value instanceof String;
+      default -> isInteger || value instanceof BigDecimal;
     };
   }
 

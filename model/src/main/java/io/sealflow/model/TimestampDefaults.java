@@ -5,7 +5,8 @@ import java.util.Set;
 
 /**
  * Decides the precision of a timestamp that declares none: microseconds, unless it continues one
- * that was deployed in milliseconds.
+ * that was deployed in milliseconds. Such a source or component also keeps the text that it casts a
+ * float64 to.
  *
  * @param millisecondNames sources and components whose default is milliseconds, and single fields
  *     as {@code source.field}

@@ -14,6 +14,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.List;
 
 /** Builds the rows of the sink {@code errors} for one component. */
@@ -60,6 +61,10 @@ public record ErrorReporter(String componentName) {
             value = abbreviateString(string);
           }
           json.writeFieldName(field.name());
+          if (value instanceof BigDecimal decimal) {
+            json.writeNumber(decimal.toPlainString());
+            continue;
+          }
           json.writeObject(
               value != null && field.type().isTimestamp()
                   ? ValueText.formatValue(field.type(), value)

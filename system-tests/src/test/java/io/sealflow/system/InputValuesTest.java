@@ -15,6 +15,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,11 +44,12 @@ class InputValuesTest {
           seal: [time]
           producers: 0
         instants: {fields: {exact: timestamp, rounded: {type: timestamp, precision: ms}}, producers: 0}
+        amounts: {fields: {amount: {type: decimal, scale: 2, min: -0.5}}, seal: [amount], producers: 0}
         keys: {fields: {name: string, ratio: float64}, producers: 0}
       components:
         computed: {type: map, input: keys, add: {product: ratio * -1}}
         distinct_keys: {type: distinct, input: computed, by: [name, ratio, product]}
-      sinks: [retries, times, instants, distinct_keys]
+      sinks: [amounts, retries, times, instants, distinct_keys]
       """;
 
   @TempDir static Path directory;
@@ -178,6 +180,32 @@ class InputValuesTest {
 
     assertThat(pipeline.readDrained("distinct_keys"))
         .containsExactlyInAnyOrder(List.of("?", 0.0, 0.0), List.of("?", Double.NaN, Double.NaN));
+  }
+
+  @Test
+  void keepsEveryDigitOfADecimal() throws Exception {
+    Reply reply =
+        postEvents(
+            0,
+            "amounts",
+            "{\"amount\":9999999999999999.99}\n{\"amount\":\"0.1\"}\n{\"amount\":1.005}\n{\"amount\":-0.51}");
+    try (Producer producer = pipeline.openProducers("amounts", 1).getFirst()) {
+      producer.send(List.of(new BigDecimal("2.5"))).join();
+      assertThatThrownBy(() -> producer.send(List.of(2.5)).join()).hasMessageContaining("Double");
+      assertThatThrownBy(() -> producer.send(List.of(new BigDecimal("2.501"))).join())
+          .hasMessageContaining("3 decimal places");
+      Column unscaled = Column.of(FieldType.DECIMAL_2, new long[] {7, 1_000_000_000_000_000_000L});
+      assertThat(producer.sendBatch(Batch.of(2, unscaled)).join().refusals())
+          .singleElement()
+          .matches(refusal -> refusal.row() == 1 && refusal.message().contains("18 digits"));
+    }
+
+    assertThat(reply.body()).contains("\"saved\":2", "3 decimal places", "outside min -0.50");
+    assertThat(pipeline.readDrained("amounts"))
+        .map(row -> row.getFirst().toString())
+        .containsExactlyInAnyOrder("9999999999999999.99", "0.10", "2.50", "0.07");
+    assertThat(gateways.getFirst().get("/v1/sinks/amounts?limit=1&wait_ms=30000").body())
+        .containsPattern("\"amount\":[0-9]+\\.[0-9]{2}}");
   }
 
   private static Reply postEvents(int gateway, String source, String body) throws Exception {

@@ -2,10 +2,13 @@ package io.sealflow.verifier;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.protocol.batch.Decimals;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +73,8 @@ final class ValueGenerator {
     }
     if (!tableKeys.isEmpty() && random.nextInt(10) > 0) {
       Object key = pickElement(tableKeys);
-      if (key.getClass() == drawOfType(field.type()).getClass()) {
+      if (key.getClass() == drawOfType(field.type()).getClass()
+          && (!field.type().isDecimal() || Decimals.findViolation(field.type(), key) == null)) {
         return clampValue(field, key);
       }
     }
@@ -85,7 +89,17 @@ final class ValueGenerator {
       case TIMESTAMP, TIMESTAMP_MICROS -> Long.valueOf(drawTime());
       case STRING ->
           pickElement(strings.isEmpty() || random.nextInt(8) == 0 ? DEFAULT_STRINGS : strings);
+      default -> Decimals.toObject(type, drawUnscaled(type));
     };
+  }
+
+  /** The constants of a component may count whole units or the smallest ones. */
+  private long drawUnscaled(FieldType type) {
+    double unit = random.nextBoolean() ? 1 : Math.pow(10, type.getScale());
+    return Math.clamp(
+        (long) (drawFloat() * unit),
+        -FieldType.MAX_UNSCALED_DECIMAL,
+        FieldType.MAX_UNSCALED_DECIMAL);
   }
 
   private long drawInteger() {
@@ -116,6 +130,12 @@ final class ValueGenerator {
                   number,
                   min == null ? Long.MIN_VALUE : min.longValue(),
                   max == null ? Long.MAX_VALUE : max.longValue()));
+      case BigDecimal number when field.type().isDecimal() ->
+          Decimals.toObject(
+              field.type(),
+              (Long)
+                  Objects.requireNonNull(
+                      clampValue(field, Decimals.fromObject(field.type(), number))));
       case Double number ->
           Double.valueOf(
               Math.clamp(

@@ -19,8 +19,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Interval arithmetic over expressions of type int64, timestamp or bool. The range of a timestamp
- * is that of its milliseconds, rounded down.
+ * Interval arithmetic over expressions of type int64, decimal, timestamp or bool. The range of a
+ * decimal is that of its unscaled value. The range of a timestamp is that of its milliseconds,
+ * rounded down.
  *
  * @param fields the range of each integer field of the input
  * @param aggregatedFields the ranges in all records that the aggregates hold; contains {@code
@@ -131,19 +132,25 @@ public record ExpressionRanges(
       case Expression.Negate negate -> isInteger(negate.type()) && mayOverflow(negate);
       case Expression.Cast cast -> canCastFail(cast);
       case Expression.Window _ -> true;
-      case Expression.Call call ->
-          hasWideOperand(call)
-              || switch (call.function()) {
-                case ABS -> isInteger(call.type()) && mayOverflow(call);
-                case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING -> true;
-                default -> false;
-              };
+      case Expression.Call call -> canCallFail(call);
       default -> false;
     };
   }
 
+  private boolean canCallFail(Expression.Call call) {
+    if (call.type().isDecimal()) {
+      return mayOverflow(call);
+    }
+    return hasWideOperand(call)
+        || switch (call.function()) {
+          case ABS -> isInteger(call.type()) && mayOverflow(call);
+          case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING -> true;
+          default -> false;
+        };
+  }
+
   static boolean isInteger(FieldType type) {
-    return type == FieldType.INT64 || type.isTimestamp();
+    return type.isExactNumber() || type.isTimestamp();
   }
 
   private Range computeRange(Expression expression) {
@@ -160,7 +167,7 @@ public record ExpressionRanges(
       case Expression.Case conditional -> computeCase(conditional);
       case Expression.Coalesce coalesce ->
           coalesce.operands().stream().map(this::getRange).reduce(Range.EMPTY, Range::span);
-      case Expression.Cast cast -> getRange(cast.operand());
+      case Expression.Cast cast -> computeCast(cast);
       case Expression.Call call -> computeCall(call);
       case Expression.Window _, Expression.Condition _ -> Range.INT64;
     };
@@ -172,6 +179,29 @@ public record ExpressionRanges(
     }
     long rounded = Timestamps.toMillis(literal.type(), value);
     return Range.of(rounded, rounded);
+  }
+
+  private Range computeCast(Expression cast) {
+    Expression operand = cast.getOperands().getFirst();
+    return cast.type().isDecimal() && !operand.type().isExactNumber()
+        ? Range.INT128
+        : getRange(operand).shiftDigits(cast.type().getScale() - operand.type().getScale());
+  }
+
+  /**
+   * An unscaled divisor has a magnitude of at least 1, so the quotient's is at most the dividend's.
+   */
+  private Range computeRoundedQuotient(Arithmetic quotient) {
+    int shift =
+        quotient.type().getScale()
+            + quotient.right().type().getScale()
+            - quotient.left().type().getScale();
+    Range dividends = getRange(quotient.left()).shiftDigits(shift);
+    Range divisors = getRange(quotient.right());
+    if (divisors.isNonNegative()) {
+      return dividends.span(ZERO);
+    }
+    return dividends.span(dividends.negate());
   }
 
   private Range applyAssumption(Expression subject, Range range) {
@@ -191,6 +221,10 @@ public record ExpressionRanges(
   }
 
   private Range computeArithmetic(Arithmetic arithmetic) {
+    if (arithmetic.type().isDecimal()
+        && arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE) {
+      return computeRoundedQuotient(arithmetic);
+    }
     Range left = getRange(arithmetic.left());
     Range right = getRange(arithmetic.right());
     return switch (arithmetic.operator()) {
@@ -235,6 +269,7 @@ public record ExpressionRanges(
           arguments.reduce((first, second) -> first.combine(second, BigInteger::min)).orElseThrow();
       case GREATEST ->
           arguments.reduce((first, second) -> first.combine(second, BigInteger::max)).orElseThrow();
+      case FLOOR, CEIL -> computeCast(call);
       case LENGTH, STRPOS -> Range.of(0, Integer.MAX_VALUE);
       default -> Range.INT64;
     };
@@ -302,6 +337,10 @@ public record ExpressionRanges(
 
   private boolean canCastFail(Expression.Cast cast) {
     FieldType from = cast.operand().type();
+    if (cast.type().isDecimal() || (from.isDecimal() && cast.type() == FieldType.INT64)) {
+      return !from.isExactNumber()
+          || !(cast.type().isDecimal() ? Range.INT128 : Range.INT64).contains(computeCast(cast));
+    }
     return from == FieldType.STRING
         || cast.type() == FieldType.TIMESTAMP_MICROS
         || (from == FieldType.FLOAT64 && cast.type() == FieldType.INT64)
@@ -323,7 +362,7 @@ public record ExpressionRanges(
         || arithmetic.operator() == Expression.ArithmeticOperator.MODULO;
   }
 
-  /** An integer sum, and arithmetic on it, have 128 bits. */
+  /** Decimals, integer sums and arithmetic on them have 128 bits. */
   private static Range getLimits(Expression expression) {
     boolean isWide =
         !(expression instanceof Expression.Call)
@@ -332,6 +371,6 @@ public record ExpressionRanges(
                     aggregate ->
                         aggregate.function() == AggregateFunction.SUM
                             && aggregate.type() == FieldType.INT64);
-    return isWide ? Range.INT128 : Range.INT64;
+    return isWide || expression.type().isDecimal() ? Range.INT128 : Range.INT64;
   }
 }

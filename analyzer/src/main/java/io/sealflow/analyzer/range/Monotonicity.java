@@ -109,7 +109,8 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
   private static boolean preservesOrder(Expression.Cast cast) {
     FieldType from = cast.operand().type();
     return (from != FieldType.STRING && cast.type() == FieldType.FLOAT64)
-        || (from.isTimestamp() && cast.type().isTimestamp());
+        || (from.isTimestamp() && cast.type().isTimestamp())
+        || (from.isExactNumber() && cast.type().isDecimal());
   }
 
   private boolean preservesOrder(Arithmetic arithmetic) {
@@ -122,7 +123,7 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
       case COUNT, COUNT_DISTINCT, MAX -> Direction.INCREASING;
       case MIN -> Direction.DECREASING;
       case SUM ->
-          aggregate.type() == FieldType.INT64
+          aggregate.type().isExactNumber()
               ? Direction.INCREASING.scale(ranges.getArgumentRange(aggregate))
               : Direction.UNKNOWN;
       case AVG -> Direction.UNKNOWN;
@@ -157,7 +158,7 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
 
   /** The default comes first, so it must not be beyond any later value. */
   private Direction getCoalesceDirection(Expression.Coalesce coalesce) {
-    if (coalesce.type() != FieldType.INT64 || coalesce.operands().size() != 2) {
+    if (!coalesce.type().isExactNumber() || coalesce.operands().size() != 2) {
       return Direction.UNKNOWN;
     }
     Expression value = coalesce.operands().getFirst();

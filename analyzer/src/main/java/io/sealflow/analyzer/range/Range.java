@@ -1,7 +1,10 @@
 package io.sealflow.analyzer.range;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
@@ -20,9 +23,12 @@ public record Range(BigInteger min, BigInteger max) {
 
   /** Returns the bounds that {@code field} declares, and that the runtime enforces. */
   static Range getDeclared(Field field) {
+    boolean isDecimal = field.type().isDecimal();
+    long least = isDecimal ? -FieldType.MAX_UNSCALED_DECIMAL : Long.MIN_VALUE;
+    long greatest = isDecimal ? FieldType.MAX_UNSCALED_DECIMAL : Long.MAX_VALUE;
     return of(
-        field.min() instanceof Long min ? min : Long.MIN_VALUE,
-        field.max() instanceof Long max ? max : Long.MAX_VALUE);
+        field.min() instanceof Long min ? min : least,
+        field.max() instanceof Long max ? max : greatest);
   }
 
   public boolean isEmpty() {
@@ -57,6 +63,15 @@ public record Range(BigInteger min, BigInteger max) {
       return isEmpty() ? other : this;
     }
     return new Range(min.min(other.min), max.max(other.max));
+  }
+
+  /** Returns the values times 10 to the power of {@code exponent}, however they are rounded. */
+  Range shiftDigits(int exponent) {
+    return isEmpty()
+        ? this
+        : new Range(
+            new BigDecimal(min, -exponent).setScale(0, RoundingMode.FLOOR).toBigInteger(),
+            new BigDecimal(max, -exponent).setScale(0, RoundingMode.CEILING).toBigInteger());
   }
 
   Range negate() {

@@ -107,6 +107,7 @@ public final class BatchBuilder {
       case FLOAT64 -> value instanceof Number;
       case BOOL -> value instanceof Boolean;
       case STRING -> value instanceof String;
+      default -> Decimals.findViolation(type, value) == null;
     };
   }
 }

@@ -77,7 +77,11 @@ public final class BatchEncoder {
   public void writeColumn(Column source, int @Nullable [] rows, int from) {
     BitSet nullRows = findNullRows(source.nulls(), rows, from);
     tagPosition = writer.size();
-    writer.writeByte(source.type().ordinal() + (nullRows == null ? 0 : ColumnHeader.NULLS_FLAG));
+    int typeTag = Math.min(source.type().ordinal(), ColumnHeader.DECIMAL_TAG);
+    writer.writeByte(typeTag + (nullRows == null ? 0 : ColumnHeader.NULLS_FLAG));
+    if (typeTag == ColumnHeader.DECIMAL_TAG) {
+      writer.writeByte(source.type().getScale());
+    }
     if (nullRows != null) {
       writeRaw(Arrays.copyOf(nullRows.toByteArray(), ColumnHeader.getBitmapByteCount(rowCount)));
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The values of one field. Arrays may be longer than the batch's row count. They are never modified
  * after construction, so batches share columns freely.
  *
- * @param values int64 and timestamp as they are, bool as 0 or 1, float64 as {@link
- *     CanonicalValues#encodeFloat}, string as an index into {@code dictionary}; 0 for a null
+ * @param values int64 and timestamp as they are, a decimal unscaled, bool as 0 or 1, float64 as
+ *     {@link CanonicalValues#encodeFloat}, string as an index into {@code dictionary}; 0 for a null
  * @param nulls null if no value is null
  * @param dictionary not empty for a string column, and empty otherwise. It may hold unused and
  *     equal strings, so different indexes do not imply different values.
@@ -69,7 +69,7 @@ public record Column(
   }
 
   /**
-   * Returns a Long, Double, Boolean, String or null, and a timestamp as by {@link
+   * Returns a Long, BigDecimal, Double, Boolean, String or null, and a timestamp as by {@link
    * Timestamps#toObject}. Allocates; not for the data path.
    */
   public @Nullable Object getObject(int row) {
@@ -82,6 +82,7 @@ public record Column(
       case FLOAT64 -> Double.valueOf(Double.longBitsToDouble(values[row]));
       case BOOL -> Boolean.valueOf(values[row] != 0);
       case STRING -> getString(row);
+      default -> Decimals.toObject(type, values[row]);
     };
   }
 

@@ -61,6 +61,7 @@ public final class ColumnBuilder {
       case FLOAT64 -> addDouble(((Number) value).doubleValue());
       case BOOL -> addBoolean((Boolean) value);
       case STRING -> addString((String) value);
+      default -> addLong(Decimals.fromObject(type, value));
     }
   }
 

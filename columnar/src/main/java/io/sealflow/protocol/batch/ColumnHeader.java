@@ -8,6 +8,9 @@ import io.sealflow.protocol.bytes.WireFormatException;
  * Reading takes constant time, and every column that it accepts can be decoded.
  */
 final class ColumnHeader {
+  /** The type in the tag of every decimal column. The next byte is the scale. */
+  static final int DECIMAL_TAG = 6;
+
   static final int NULLS_FLAG = 8;
   static final int ENCODING_SHIFT = 4;
   static final int SCALED_FLAG = 64;
@@ -47,12 +50,21 @@ final class ColumnHeader {
     int tag = bytes[start] & 0xff;
     int encodingIndex = (tag & ~SCALED_FLAG) >>> ENCODING_SHIFT;
     isScaled = (tag & SCALED_FLAG) != 0;
-    if (tag % NULLS_FLAG >= TYPES.length
+    if (tag % NULLS_FLAG > DECIMAL_TAG
         || encodingIndex >= ENCODINGS.length
         || (isScaled && TYPES[tag % NULLS_FLAG] != FieldType.TIMESTAMP_MICROS)) {
       throw new WireFormatException("the column at position " + start + " has the tag " + tag);
     }
     type = TYPES[tag % NULLS_FLAG];
+    if (type.isDecimal()) {
+      int scale = bytes[position] & 0xff;
+      if (scale > FieldType.DECIMAL_DIGITS) {
+        throw new WireFormatException(
+            "the column at position " + start + " has the scale " + scale);
+      }
+      type = TYPES[DECIMAL_TAG + scale];
+      position = skip(bytes, position, 1);
+    }
     encoding = ENCODINGS[encodingIndex];
     nullsPosition = ABSENT;
     if ((tag & NULLS_FLAG) != 0) {

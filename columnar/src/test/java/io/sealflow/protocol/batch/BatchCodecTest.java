@@ -249,6 +249,9 @@ class BatchCodecTest {
                   number,
                   Timestamps.toObject(
                       FieldType.TIMESTAMP_MICROS, number / 2 / stepMicros * stepMicros)));
+      TYPES.stream()
+          .filter(FieldType::isDecimal)
+          .forEach(type -> row.add(Decimals.toObject(type, number / 10)));
       row.replaceAll(value -> random.nextDouble() < nullShare ? null : value);
       builder.addRow(row);
     }

@@ -9,6 +9,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.Timestamps;
 import java.io.Closeable;
 import java.io.IOException;
@@ -87,6 +88,7 @@ public final class JsonLinesWriter implements Closeable {
         case STRING -> generator.writeString(column.getString(row));
         case TIMESTAMP, TIMESTAMP_MICROS ->
             generator.writeString(formatTimestamp(field, column.type(), value));
+        default -> generator.writeNumber(Decimals.toObject(column.type(), value).toPlainString());
       }
     }
     generator.writeEndObject();

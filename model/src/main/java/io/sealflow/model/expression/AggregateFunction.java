@@ -6,8 +6,8 @@ public enum AggregateFunction {
   /** The number of distinct values of any type. */
   COUNT_DISTINCT,
   /**
-   * The sum of int64 or float64 values. An int64 sum accumulates and compares in 128 bits; overflow
-   * is judged only on an emitted value. A float64 sum depends on the order of the values.
+   * The sum of numbers. An int64 or decimal sum accumulates and compares in 128 bits; overflow is
+   * judged only on an emitted value. A float64 sum depends on the order of the values.
    */
   SUM,
   /** The least value of any type, in canonical order. */

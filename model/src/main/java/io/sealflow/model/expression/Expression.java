@@ -2,9 +2,11 @@ package io.sealflow.model.expression;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.text.DecimalText;
 import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.StoredZone;
@@ -16,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * A typed expression whose field references are resolved against one schema.
  *
  * <p>All conversions are explicit {@link Cast} nodes, so the operands of a node have equal types,
- * except in timestamp {@link Arithmetic}. {@code BETWEEN}, {@code NOT IN}, {@code IS NOT NULL},
- * {@code NULLIF} and the simple form of {@code CASE} are rewritten to the nodes below. Unless a
- * node says otherwise, its value is null if an operand is null. An evaluation that "fails" sends
- * the record to the error stream.
+ * except in {@link Arithmetic} on timestamps, and in products and quotients of decimals. {@code
+ * BETWEEN}, {@code NOT IN}, {@code IS NOT NULL}, {@code NULLIF} and the simple form of {@code CASE}
+ * are rewritten to the nodes below. Unless a node says otherwise, its value is null if an operand
+ * is null. An evaluation that "fails" sends the record to the error stream.
  */
 public sealed interface Expression {
   FieldType type();
@@ -28,12 +30,18 @@ public sealed interface Expression {
   List<Expression> getOperands();
 
   /**
-   * A constant: a Long (int64, or a timestamp in the unit of its type), Double, Boolean, String or
-   * null.
+   * A constant: a Long (int64, an unscaled decimal, or a timestamp in the unit of its type),
+   * Double, Boolean, String or null.
    */
   record Literal(FieldType type, @Nullable Object value) implements Expression {
-    /** Returns the value, and a timestamp as by {@link Timestamps#toObject}. */
+    /**
+     * Returns the value, a decimal as a BigDecimal, and a timestamp as by {@link
+     * Timestamps#toObject}.
+     */
     public @Nullable Object getObject() {
+      if (value instanceof Long unscaledValue && type.isDecimal()) {
+        return Decimals.toObject(type, unscaledValue);
+      }
       return value instanceof Long time && type.isTimestamp()
           ? Timestamps.toObject(type, time)
           : value;
@@ -72,6 +80,10 @@ public sealed interface Expression {
    * (int64), or a timestamp plus or minus int64 milliseconds (same precision; the timestamp is
    * always {@code left}). It fails on a zero divisor, on int64 overflow, and if finite float64
    * operands give an infinite result.
+   *
+   * <p>A product of exact numbers has the sum of their scales. Their quotient is float64, or a
+   * decimal that is rounded half away from zero. A computed decimal is exact in 128 bits, and fails
+   * only if it is emitted or aggregated with more than 18 digits.
    */
   record Arithmetic(ArithmeticOperator operator, Expression left, Expression right, FieldType type)
       implements Expression {
@@ -232,6 +244,8 @@ public sealed interface Expression {
    *   <li>int64 to float64 (nearest), and back (truncated; fails if out of range or NaN);
    *   <li>int64 to timestamp and back (epoch milliseconds, rounded down);
    *   <li>a timestamp to milliseconds (rounded down), or to microseconds (fails on overflow);
+   *   <li>a number or string to a decimal (rounded half away from zero), and a decimal to int64
+   *       (truncated) or float64 (nearest);
    *   <li>bool to int64 (0 or 1), and back (true unless 0);
    *   <li>any type to string, and back, as {@link io.sealflow.model.text.ValueText} formats and
    *       parses it (fails if the string is malformed).
@@ -244,6 +258,9 @@ public sealed interface Expression {
 
     /** Converts a string operand, or throws {@link IllegalArgumentException}. */
     public Object parseText(String text) {
+      if (type.isDecimal()) {
+        return DecimalText.roundNumber(type, DecimalText.parseNumber(text.strip()));
+      }
       return hasStrictSyntax
           ? StrictValueText.parseValue(type, text)
           : ValueText.parseValue(type, text, TimestampFormat.DEFAULT, ZoneRulesSource.NONE);

@@ -14,6 +14,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -213,6 +214,14 @@ public final class Expressions {
     for (Expression operand : expression.getOperands()) {
       visitNodes(operand, visitor);
     }
+  }
+
+  /** Returns the sum and the count whose quotient is {@code average}. */
+  public static List<Aggregate> splitAverage(Aggregate average) {
+    Expression argument = Objects.requireNonNull(average.argument());
+    return List.of(
+        new Aggregate(AggregateFunction.SUM, argument, average.filter(), argument.type()),
+        new Aggregate(AggregateFunction.COUNT, argument, average.filter(), FieldType.INT64));
   }
 
   /** Returns whether {@code aggregate} is a sum or an average of float64 values. */

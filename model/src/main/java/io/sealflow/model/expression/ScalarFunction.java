@@ -1,18 +1,22 @@
 package io.sealflow.model.expression;
 
 /**
- * The scalar functions. The result is null if any argument is null. "Number" means int64 or
- * float64; float64 functions compute as {@link StrictMath} does and fail if finite arguments give
- * NaN or an infinity. String indexes and lengths count code points, and indexes start at 1.
+ * The scalar functions. The result is null if any argument is null. "Number" means int64, decimal
+ * or float64; float64 functions compute as {@link StrictMath} does and fail if finite arguments
+ * give NaN or an infinity. String indexes and lengths count code points, and indexes start at 1.
  */
 public enum ScalarFunction {
   /** {@code abs(number)}, of the same type. Fails on int64 overflow. */
   ABS,
-  /** {@code sign(number)}: -1, 0 or 1, of the same type. */
+  /** {@code sign(number)}: -1, 0 or 1; float64 for a float64, and otherwise int64. */
   SIGN,
-  /** {@code floor(float64)}: float64. The loader drops a call on an int64. */
+  /**
+   * {@code floor(number)}: float64, or a decimal of scale 0. The loader drops a call on an int64.
+   */
   FLOOR,
-  /** {@code ceil(float64)}: float64. The loader drops a call on an int64. */
+  /**
+   * {@code ceil(number)}: float64, or a decimal of scale 0. The loader drops a call on an int64.
+   */
   CEIL,
   /**
    * {@code round(float64, int64 digits)}: float64, as {@code BigDecimal.valueOf(x).setScale(digits,
@@ -67,5 +71,10 @@ public enum ScalarFunction {
    * {@code string LIKE pattern}: bool. The pattern matches the whole string; {@code %} is any
    * sequence, {@code _} any one code point, and there is no escape character.
    */
-  LIKE
+  LIKE,
+  /**
+   * The {@code CAST} of a float64 to string from {@code RuleVersion.V4}, as by {@code
+   * ValueText.formatPlainFloat}. It has no name in expressions.
+   */
+  FORMAT_FLOAT
 }

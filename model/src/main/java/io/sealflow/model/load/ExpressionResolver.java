@@ -8,6 +8,7 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
 import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.load.grammar.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,23 +55,62 @@ final class ExpressionResolver {
   /** The type of a timestamp that is parsed from text. */
   private final FieldType timeType;
 
+  /** Whether a literal such as 0.015 is a decimal, because the expression involves another one. */
+  private final boolean hasDecimalLiterals;
+
   private int nodeCount;
 
   private ExpressionResolver(
-      Node.Scalar text, Scope scope, ExpressionParser parser, FieldType timeType) {
+      Node.Scalar text,
+      Scope scope,
+      ExpressionParser parser,
+      FieldType timeType,
+      boolean hasDecimalLiterals) {
     this.parser = parser;
     this.timeType = timeType;
     this.rules = parser.getRules();
     this.text = text;
     this.scope = scope;
+    this.hasDecimalLiterals = hasDecimalLiterals;
   }
 
   static Expression resolveText(
       Node.Scalar text, Scope scope, ExpressionParser parser, FieldType timeType) {
-    ExpressionResolver resolver = new ExpressionResolver(text, scope, parser, timeType);
-    Expression expression = resolver.resolveExpression(parser.parseExpression(text));
+    SqlParser.ExpressionContext tree = parser.parseExpression(text);
+    ExpressionResolver resolver =
+        new ExpressionResolver(text, scope, parser, timeType, involvesDecimal(tree, scope));
+    Expression expression = resolver.resolveExpression(tree);
     resolver.checkSize(expression, 1);
     return resolver.excludeNegativeZero(expression);
+  }
+
+  private static boolean involvesDecimal(ParserRuleContext tree, Scope scope) {
+    if (tree instanceof SqlParser.ReferenceContext) {
+      int index = scope.schema().indexOf(tree.getText().replace("\"", ""));
+      return index >= 0 && scope.schema().getField(index).type().isDecimal();
+    }
+    if (tree instanceof SqlParser.CastContext cast
+        && DecimalRules.isTypeName(cast.typeName().getText())) {
+      return true;
+    }
+    for (int index = 0; index < tree.getChildCount(); index++) {
+      if (tree.getChild(index) instanceof ParserRuleContext child
+          && involvesDecimal(child, scope)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the text of a float64 {@code value}, and any other value as it is. A component that an
+   * earlier release deployed, as {@link #timeType} tells, keeps the exponents of a plain cast,
+   * because its strings may be keys of state.
+   */
+  private Expression formatFloat(Expression value) {
+    return value.type() == FieldType.FLOAT64 && timeType == FieldType.TIMESTAMP_MICROS
+        ? new Expression.Call(ScalarFunction.FORMAT_FLOAT, List.of(value), FieldType.STRING)
+        : value;
   }
 
   private Expression excludeNegativeZero(Expression value) {
@@ -80,7 +120,10 @@ final class ExpressionResolver {
   /** The result of other functions is a number, which is corrected where it is emitted. */
   private List<Expression> prepareArguments(String function, List<Expression> arguments) {
     return ZERO_SIGN_READERS.contains(function)
-        ? arguments.stream().map(this::excludeNegativeZero).toList()
+        ? arguments.stream()
+            .map(this::excludeNegativeZero)
+            .map(value -> function.equals("concat") ? formatFloat(value) : value)
+            .toList()
         : arguments;
   }
 
@@ -262,7 +305,10 @@ final class ExpressionResolver {
       case SqlParser.INTEGER ->
           TypeRules.parseLiteral(FieldType.INT64, sign + token.getText(), getPosition(token));
       case SqlParser.FLOAT ->
-          TypeRules.parseLiteral(FieldType.FLOAT64, sign + token.getText(), getPosition(token));
+          hasDecimalLiterals && !token.getText().toLowerCase(Locale.ROOT).contains("e")
+              ? DecimalRules.parseLiteral(sign + token.getText(), getPosition(token))
+              : TypeRules.parseLiteral(
+                  FieldType.FLOAT64, sign + token.getText(), getPosition(token));
       case SqlParser.STRING ->
           rules == RuleVersion.V1
               ? new Literal(FieldType.STRING, unquoteString(token.getText()))
@@ -301,15 +347,15 @@ final class ExpressionResolver {
   }
 
   private Expression resolveCast(SqlParser.CastContext tree) {
-    String name = tree.name().getText().toLowerCase(Locale.ROOT);
+    String name = tree.typeName().getText().toLowerCase(Locale.ROOT);
     Node typeName =
         new Node.Scalar(
-            getPosition(tree.name().start), TYPE_ALIASES.getOrDefault(name, name), true, 0);
+            getPosition(tree.typeName().start), TYPE_ALIASES.getOrDefault(name, name), true, 0);
     Expression operand = resolveExpression(tree.expression());
     FieldType type = typeName.asType();
     Expression result =
         TypeRules.createCast(
-            type == FieldType.STRING ? excludeNegativeZero(operand) : operand,
+            type == FieldType.STRING ? formatFloat(excludeNegativeZero(operand)) : operand,
             type,
             getPosition(tree.start));
     return result instanceof Expression.Cast cast
@@ -349,7 +395,11 @@ final class ExpressionResolver {
     }
     ExpressionResolver inner =
         new ExpressionResolver(
-            text, Scope.createScalar(scope.schema(), scope.description()), parser, timeType);
+            text,
+            Scope.createScalar(scope.schema(), scope.description()),
+            parser,
+            timeType,
+            hasDecimalLiterals);
     Expression filter =
         tree.filter == null
             ? null

@@ -9,6 +9,7 @@ import io.sealflow.model.expression.Expression.Call;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.ScalarFunction;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -79,7 +80,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
 
   private ScalarFunction findFunction() {
     List<String> names = new ArrayList<>();
-    for (ScalarFunction function : ScalarFunction.values()) {
+    for (ScalarFunction function : EnumSet.complementOf(EnumSet.of(ScalarFunction.FORMAT_FLOAT))) {
       names.add(function.name().toLowerCase(Locale.ROOT));
       if (names.getLast().equals(ALIASES.getOrDefault(name, name))) {
         return function;
@@ -93,11 +94,19 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
 
   private Expression resolveFunction(ScalarFunction function) {
     return switch (function) {
-      case ABS, SIGN -> new Call(function, arguments, getNumber().type());
+      case ABS -> new Call(function, arguments, getNumber().type());
+      case SIGN ->
+          new Call(
+              function,
+              arguments,
+              getNumber().type().isDecimal() ? FieldType.INT64 : getNumber().type());
       case FLOOR, CEIL ->
           getNumber().type() == FieldType.INT64
               ? getNumber()
-              : new Call(function, arguments, FieldType.FLOAT64);
+              : new Call(
+                  function,
+                  arguments,
+                  getNumber().type().isDecimal() ? FieldType.DECIMAL_0 : FieldType.FLOAT64);
       case ROUND -> resolveRound();
       case SQRT, EXP, LN, LOG10 -> createCall(function, 1, FieldType.FLOAT64, FieldType.FLOAT64);
       case POWER -> createCall(function, 2, FieldType.FLOAT64, FieldType.FLOAT64);
@@ -180,6 +189,10 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
               + MAX_ROUND_DIGITS
               + " and "
               + MAX_ROUND_DIGITS);
+    }
+    Expression value = arguments.getFirst();
+    if (value.type().isDecimal() || DecimalRules.isExactQuotient(value)) {
+      return DecimalRules.createRound(value, count, position);
     }
     return new Call(
         ScalarFunction.ROUND,

@@ -117,8 +117,15 @@ sealed interface Node {
 
   /** Returns the base type that the text names. */
   default FieldType asType() {
+    String text = asScalar("type").text();
+    if (DecimalRules.isTypeName(text)) {
+      return DecimalRules.parseType(text, position());
+    }
     List<String> names =
-        Arrays.stream(FieldType.values()).map(FieldType::toString).distinct().toList();
+        Arrays.stream(FieldType.values())
+            .map(type -> type.isDecimal() ? "decimal" : type.toString())
+            .distinct()
+            .toList();
     return FieldType.valueOf(asChoice("type", names).toUpperCase(Locale.ROOT));
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Position;
+import io.sealflow.protocol.batch.Decimals;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +71,10 @@ final class NodeFactory {
     for (Field field : schema.fields()) {
       Map<String, Object> details =
           new TreeMap<>(Map.of("type", field.type(), "optional", field.optional()));
-      Optional.ofNullable(field.min()).ifPresent(min -> details.put("min", min));
-      Optional.ofNullable(field.max()).ifPresent(max -> details.put("max", max));
+      Optional.ofNullable(field.min())
+          .ifPresent(min -> details.put("min", Decimals.formatBound(field.type(), min)));
+      Optional.ofNullable(field.max())
+          .ifPresent(max -> details.put("max", Decimals.formatBound(field.type(), max)));
       if (field.type() == FieldType.TIMESTAMP_MICROS) {
         details.put("precision", "us");
       }

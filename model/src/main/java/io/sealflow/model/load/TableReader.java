@@ -19,6 +19,7 @@ import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.TextInput;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
@@ -182,8 +183,9 @@ final class TableReader {
       Object value = parseValue(text, field.type(), input.getTimestampFormat(field));
       Number min = field.min();
       Number max = field.max();
-      if ((min != null && ValueReader.compareNumbers((Number) value, min) < 0)
-          || (max != null && ValueReader.compareNumbers((Number) value, max) > 0)) {
+      Object stored = field.type().isDecimal() ? Decimals.fromObject(field.type(), value) : value;
+      if ((min != null && ValueReader.compareNumbers((Number) stored, min) < 0)
+          || (max != null && ValueReader.compareNumbers((Number) stored, max) > 0)) {
         throw new IllegalArgumentException(text + " is outside the field's min and max");
       }
       return value;

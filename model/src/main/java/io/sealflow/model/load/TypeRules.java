@@ -7,6 +7,7 @@ import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.model.text.ZoneRulesSource;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
 import java.util.List;
@@ -21,12 +22,12 @@ final class TypeRules {
   private TypeRules() {}
 
   static boolean isNumeric(FieldType type) {
-    return type == FieldType.INT64 || type == FieldType.FLOAT64;
+    return type.isExactNumber() || type == FieldType.FLOAT64;
   }
 
   /**
-   * Converts {@code value} implicitly: NULL to any type, int64 to float64, a literal to timestamp,
-   * and a timestamp to another precision.
+   * Converts {@code value} implicitly: NULL to any type, a number to a greater scale or to float64,
+   * a literal to timestamp, and a timestamp to another precision.
    */
   static Expression coerce(Expression value, FieldType type, String context, Position position) {
     if (value.type() == type) {
@@ -36,15 +37,17 @@ final class TypeRules {
       if (constant == null) {
         return new Literal(type, null);
       }
-      if (type.isTimestamp() && literalType != FieldType.BOOL && literalType != FieldType.FLOAT64) {
+      if (type.isTimestamp() && canSpellTime(literalType)) {
         return parseLiteral(type, String.valueOf(((Literal) value).getObject()), position);
       }
-      if (type == FieldType.FLOAT64 && literalType == FieldType.INT64) {
-        return new Literal(type, ((Long) constant).doubleValue());
+      if (type == FieldType.FLOAT64 && literalType.isExactNumber()) {
+        return new Literal(type, Decimals.toObject(literalType, (Long) constant).doubleValue());
       }
     }
-    if ((type == FieldType.FLOAT64 && value.type() == FieldType.INT64)
-        || (type.isTimestamp() && value.type().isTimestamp())) {
+    if (type.isDecimal() && isWider(type, value.type())) {
+      return DecimalRules.createRounding(value, type);
+    }
+    if (isWider(type, value.type()) || (type.isTimestamp() && value.type().isTimestamp())) {
       return new Expression.Cast(value, type);
     }
     throw ErrorCode.TYPE_MISMATCH.createException(
@@ -65,7 +68,7 @@ final class TypeRules {
     for (Expression value : values) {
       boolean widens =
           (value.type().isTimestamp() && common != FieldType.TIMESTAMP_MICROS)
-              || (value.type() == FieldType.FLOAT64 && common == FieldType.INT64);
+              || (common != null && isWider(value.type(), common));
       if (!value.equals(NULL) && (common == null || widens)) {
         common = value.type();
       }
@@ -87,6 +90,16 @@ final class TypeRules {
             .map(value -> coerce(value, FieldType.TIMESTAMP, context, position))
             .toList()
         : unify(values, context, position);
+  }
+
+  private static boolean canSpellTime(FieldType type) {
+    return type == FieldType.INT64 || type == FieldType.STRING || type.isTimestamp();
+  }
+
+  private static boolean isWider(FieldType type, FieldType narrowType) {
+    return narrowType.isExactNumber()
+        && (type == FieldType.FLOAT64
+            || (type.isDecimal() && type.getScale() >= narrowType.getScale()));
   }
 
   private static boolean needsMillis(Expression time, String context, Position position) {
@@ -115,7 +128,7 @@ final class TypeRules {
       throw ErrorCode.TYPE_MISMATCH.createException(
           position,
           context
-              + " needs int64 or float64, but "
+              + " needs int64, decimal or float64, but "
               + describeValue(value)
               + "; convert it with CAST(... AS int64)");
     }
@@ -126,6 +139,9 @@ final class TypeRules {
     try {
       Object value =
           ValueText.parseValue(type, text, TimestampFormat.MILLISECONDS, ZoneRulesSource.NONE);
+      if (type.isDecimal()) {
+        return new Literal(type, Decimals.fromObject(type, value));
+      }
       return new Literal(
           type, type.isTimestamp() ? (Object) Timestamps.fromObject(type, value) : value);
     } catch (IllegalArgumentException exception) {
@@ -164,6 +180,10 @@ final class TypeRules {
                 requireNumber(left, context, position), requireNumber(right, context, position)),
             context,
             position);
+    if (operands.get(0).type().isDecimal()
+        && (operator == ArithmeticOperator.MULTIPLY || operator == ArithmeticOperator.DIVIDE)) {
+      return DecimalRules.createProduct(operator, left, right, position);
+    }
     return new Expression.Arithmetic(
         operator, operands.get(0), operands.get(1), operands.get(0).type());
   }
@@ -184,8 +204,13 @@ final class TypeRules {
     if (value.equals(NULL)) {
       return new Literal(type, null);
     }
+    if (type.isDecimal() && isNumeric(value.type())) {
+      return DecimalRules.createRounding(value, type);
+    }
     Set<FieldType> types = Set.of(value.type(), type);
-    if (!types.contains(FieldType.INT64) && !types.contains(FieldType.STRING)) {
+    if (!types.contains(FieldType.INT64)
+        && !types.contains(FieldType.STRING)
+        && !types.stream().allMatch(TypeRules::isNumeric)) {
       throw ErrorCode.TYPE_MISMATCH.createException(
           position, "cannot cast " + value.type() + " to " + type + "; cast to int64 first");
     }
@@ -196,7 +221,7 @@ final class TypeRules {
     String subject =
         switch (value) {
           case Expression.FieldReference reference -> "'" + reference.field().name() + "'";
-          case Literal literal -> "the value '" + literal.value() + "'";
+          case Literal literal -> "the value '" + literal.getObject() + "'";
           default -> "the value";
         };
     return subject + " is " + value.type();

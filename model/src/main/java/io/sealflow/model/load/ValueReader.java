@@ -11,6 +11,7 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.load.ExpressionResolver.Scope;
 import io.sealflow.model.text.InputSchema;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -33,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 record ValueReader(
     ErrorCollector errors, ExpressionParser parser, TimestampDefaults timestamps, String owner) {
   private static final List<String> FIELD_KEYS =
-      List.of("type", "optional", "min", "max", "precision");
+      List.of("type", "optional", "min", "max", "precision", "scale");
   private static final List<String> INPUT_FIELD_KEYS =
-      List.of("type", "optional", "min", "max", "precision", "unit", "time_zone");
+      List.of("type", "optional", "min", "max", "precision", "scale", "unit", "time_zone");
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern STREAM_NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_-]*");
 
@@ -170,14 +171,32 @@ record ValueReader(
       return Field.of(name, readType(node, null, defaultTimeType));
     }
     details.checkKeys(keys, errors);
-    FieldType type = readType(details.require("type"), details.find("precision"), defaultTimeType);
+    FieldType type =
+        details.find("scale") == null
+            ? readType(details.require("type"), details.find("precision"), defaultTimeType)
+            : readDecimalType(details);
     Number min = readBound(details, "min", type);
     Number max = readBound(details, "max", type);
     if (min != null && max != null && compareNumbers(min, max) > 0) {
       throw ErrorCode.INVALID_VALUE.createException(
-          node.position(), "min " + min + " of '" + name + "' is greater than max " + max);
+          node.position(),
+          "min %s of '%s' is greater than max %s"
+              .formatted(Decimals.formatBound(type, min), name, Decimals.formatBound(type, max)));
     }
     return new Field(name, type, details.getBoolean("optional", false), min, max);
+  }
+
+  private static FieldType readDecimalType(Node.Mapping details) {
+    Node scale = details.require("scale");
+    String name = details.require("type").asScalar("type").text();
+    if (!name.equals("decimal") || details.find("precision") != null) {
+      throw ErrorCode.INVALID_VALUE.createException(
+          scale.position(),
+          name.equals("decimal")
+              ? "a decimal always has " + FieldType.DECIMAL_DIGITS + " digits; remove 'precision'"
+              : "'scale' applies only to 'type: decimal', but the type is " + name);
+    }
+    return FieldType.getDecimalType((int) scale.asInteger("scale", 0, FieldType.DECIMAL_DIGITS));
   }
 
   private static FieldType readType(
@@ -210,9 +229,10 @@ record ValueReader(
     if (!TypeRules.isNumeric(type)) {
       throw ErrorCode.INVALID_VALUE.createException(
           bound.position(),
-          "'" + key + "' applies only to int64 and float64, but the type is " + type);
+          "'" + key + "' applies only to int64, decimal and float64, but the type is " + type);
     }
-    return (Number) bound.asValue(key, type);
+    Object value = bound.asValue(key, type);
+    return type.isDecimal() ? (Number) Decimals.fromObject(type, value) : (Number) value;
   }
 
   /** Reads a list of distinct fields of {@code schema}. An entry with an error is left out. */

@@ -38,6 +38,7 @@ public final class StrictValueText {
                 INTEGER.matcher(text).matches()
                     ? Long.parseLong(text)
                     : OffsetDateTime.parse(text).toInstant().toEpochMilli();
+            default -> ValueText.parseValue(type, text);
           };
       if (value != null) {
         return value;

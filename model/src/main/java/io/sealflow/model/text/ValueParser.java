@@ -2,8 +2,10 @@ package io.sealflow.model.text;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
+import java.math.BigDecimal;
 import java.util.Arrays;
 
 /**
@@ -61,11 +63,37 @@ public final class ValueParser {
     if (type.isTimestamp() && length >= SECONDS_LENGTH) {
       return parseDateTime(text, offset, length);
     }
+    if (type.isDecimal()) {
+      return parseUnscaled(text, offset, length);
+    }
     double decimal =
         type == FieldType.FLOAT64 ? parseShortDecimal(text, offset, length) : Double.NaN;
     return Double.isNaN(decimal)
         ? parseGeneral(new String(text, offset, length))
         : CanonicalValues.encodeFloat(decimal);
+  }
+
+  private long parseUnscaled(char[] text, int offset, int length) {
+    int end = offset + length;
+    int start = offset + (length > 0 && text[offset] == '-' ? 1 : 0);
+    int point = start;
+    while (point < end && text[point] != '.') {
+      point++;
+    }
+    int scale = type.getScale();
+    int fractionLength = Math.max(0, end - point - 1);
+    long integer = parseDigits(text, start, point - start);
+    long fraction = fractionLength == 0 ? 0 : parseDigits(text, point + 1, fractionLength);
+    if (integer == NO_MATCH
+        || fraction == NO_MATCH
+        || fractionLength > scale
+        || point - start + scale > FieldType.DECIMAL_DIGITS) {
+      return parseGeneral(new String(text, offset, length));
+    }
+    long magnitude =
+        integer * Decimals.getPowerOfTen(scale)
+            + fraction * Decimals.getPowerOfTen(scale - fractionLength);
+    return start == offset ? magnitude : -magnitude;
   }
 
   private long parseDateTime(char[] text, int offset, int length) {
@@ -128,6 +156,7 @@ public final class ValueParser {
     return switch (ValueText.parseValue(type, text, format, zones)) {
       case Double number -> CanonicalValues.encodeFloat(number);
       case Boolean flag -> flag ? 1 : 0;
+      case BigDecimal number -> Decimals.fromObject(type, number);
       case Object value -> type.isTimestamp() ? Timestamps.fromObject(type, value) : (Long) value;
     };
   }

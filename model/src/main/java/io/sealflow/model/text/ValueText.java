@@ -3,8 +3,10 @@ package io.sealflow.model.text;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,10 +21,12 @@ public final class ValueText {
   /** Excludes 1.000, which may be a thousand, and numbers that a float64 may have rounded. */
   private static final Pattern INTEGER = Pattern.compile("([+-]?[0-9]+)|(-?[0-9]{1,15})\\.0");
 
-  private static final Pattern FLOAT =
+  static final Pattern FLOAT =
       Pattern.compile("[+-]?([0-9]++(\\.[0-9]*+)?|\\.[0-9]++)([eE][+-]?[0-9]++)?");
 
   private static final int MAX_QUOTED_LENGTH = 80;
+  private static final double MIN_PLAIN_FLOAT = 1e-7;
+  private static final double MAX_PLAIN_FLOAT = 1e21;
 
   private ValueText() {}
 
@@ -51,6 +55,9 @@ public final class ValueText {
         case BOOL -> parseBoolean(text.strip());
         case TIMESTAMP, TIMESTAMP_MICROS ->
             Timestamps.toObject(type, TimestampText.parseTime(type, text.strip(), format, zones));
+        default ->
+            Decimals.toObject(
+                type, Decimals.fromObject(type, DecimalText.parseNumber(text.strip())));
       };
     } catch (IllegalArgumentException exception) {
       throw new IllegalArgumentException(
@@ -86,9 +93,21 @@ public final class ValueText {
 
   /** Formats {@code value}. A timestamp is ISO 8601 in UTC. */
   public static String formatValue(FieldType type, Object value) {
+    if (value instanceof BigDecimal decimal) {
+      return decimal.toPlainString();
+    }
     return type.isTimestamp() && value instanceof Long millis
         ? Instant.ofEpochMilli(millis).toString()
         : value.toString();
+  }
+
+  /** Formats {@code value} with its shortest digits, and without an exponent from 1e-7 to 1e21. */
+  public static String formatPlainFloat(double value) {
+    if (!(Math.abs(value) >= MIN_PLAIN_FLOAT && Math.abs(value) < MAX_PLAIN_FLOAT)) {
+      return Double.toString(value);
+    }
+    BigDecimal digits = BigDecimal.valueOf(value).stripTrailingZeros();
+    return digits.setScale(Math.max(1, digits.scale())).toPlainString();
   }
 
   private static String checkString(String text) {

@@ -127,7 +127,7 @@ class ExpressionTest {
       (i + 1                  ; 7  ; incomplete
       s = 'open               ; 5  ; no closing quote
       i + s                   ; 3  ; 's' is string
-      timestamp * 2           ; 11 ; needs int64 or float64
+      timestamp * 2           ; 11 ; needs int64, decimal or float64
       i AND f                 ; 1  ; AND needs bool
       s = 1                   ; 3  ; needs string
       s = "a"                 ; 5  ; a string constant is written

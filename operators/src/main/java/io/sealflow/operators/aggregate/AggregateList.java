@@ -13,7 +13,6 @@ import io.sealflow.operators.expression.VectorBuilder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The distinct aggregates of a component, each with its own accumulator. An average is replaced by
@@ -133,11 +132,12 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
     if (aggregate.function() != AggregateFunction.AVG) {
       return aggregate;
     }
-    List<Aggregate> parts = getParts(aggregate);
+    List<Expression> parts = getParts(aggregate).stream().map(Expression.class::cast).toList();
+    boolean isDecimal = parts.get(0).type().isDecimal();
     return new Expression.Arithmetic(
         Expression.ArithmeticOperator.DIVIDE,
-        castToFloat(parts.get(0)),
-        castToFloat(parts.get(1)),
+        isDecimal ? parts.get(0) : castToFloat(parts.get(0)),
+        isDecimal ? parts.get(1) : castToFloat(parts.get(1)),
         FieldType.FLOAT64);
   }
 
@@ -148,12 +148,8 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
   }
 
   private static List<Aggregate> getParts(Aggregate aggregate) {
-    if (aggregate.function() != AggregateFunction.AVG) {
-      return List.of(aggregate);
-    }
-    Expression argument = Objects.requireNonNull(aggregate.argument());
-    return List.of(
-        new Aggregate(AggregateFunction.SUM, argument, aggregate.filter(), argument.type()),
-        new Aggregate(AggregateFunction.COUNT, argument, aggregate.filter(), FieldType.INT64));
+    return aggregate.function() == AggregateFunction.AVG
+        ? Expressions.splitAverage(aggregate)
+        : List.of(aggregate);
   }
 }

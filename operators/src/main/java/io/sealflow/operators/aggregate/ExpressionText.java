@@ -14,7 +14,10 @@ final class ExpressionText {
   static String format(Expression expression) {
     return switch (expression) {
       case Expression.Literal(_, String text) -> "'" + text.replace("'", "''") + "'";
-      case Expression.Literal literal -> String.valueOf(literal.value());
+      case Expression.Literal literal ->
+          String.valueOf(literal.type().isDecimal() ? literal.getObject() : literal.value());
+      case Expression.Arithmetic arithmetic when arithmetic.type().isDecimal() ->
+          formatCall(arithmetic.operator().name() + "_" + arithmetic.type().name(), expression);
       case Expression.FieldReference reference -> reference.field().name();
       case Expression.Arithmetic arithmetic -> formatCall(arithmetic.operator().name(), expression);
 

@@ -83,7 +83,7 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
   }
 
   private static @Nullable Interval findInterval(Expression value, List<Expression> checks) {
-    if (value.type() != FieldType.INT64 && !value.type().isTimestamp()) {
+    if (!value.type().isExactNumber() && !value.type().isTimestamp()) {
       return null;
     }
     if (value instanceof Literal) {
@@ -158,11 +158,12 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
   }
 
   private static Aggregate createClampedSum(Aggregate sum, ScalarFunction clamp) {
-    List<Expression> arguments = List.of(Objects.requireNonNull(sum.argument()), ZERO);
+    List<Expression> arguments =
+        List.of(Objects.requireNonNull(sum.argument()), new Literal(sum.type(), 0L));
     return new Aggregate(
         AggregateFunction.SUM,
-        new Expression.Call(clamp, arguments, FieldType.INT64),
+        new Expression.Call(clamp, arguments, sum.type()),
         sum.filter(),
-        FieldType.INT64);
+        sum.type());
   }
 }

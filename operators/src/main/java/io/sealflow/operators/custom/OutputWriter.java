@@ -16,8 +16,10 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.TimeMapping;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -104,6 +106,21 @@ final class OutputWriter implements Output {
     setField(field, FieldType.TIMESTAMP, epochMicros);
     isInMillis[field.column()] = false;
     return this;
+  }
+
+  @Override
+  public Output setDecimal(OutputField field, BigDecimal value) {
+    String violation =
+        field.type().isDecimal()
+            ? Decimals.findViolation(field.type(), value)
+            : "it is " + field.type();
+    if (violation != null) {
+      throw new ViolationException(
+          ErrorCode.INVALID_OUTPUT,
+          "field '%s' of output '%s' cannot hold the decimal %s: %s"
+              .formatted(field.name(), output.name(), value, violation));
+    }
+    return setField(field, field.type(), Decimals.fromObject(field.type(), value));
   }
 
   @Override
@@ -241,7 +258,7 @@ final class OutputWriter implements Output {
     return switch (expected.type()) {
       case STRING -> strings[column].equals(expected.getString(row));
       case TIMESTAMP, TIMESTAMP_MICROS -> hasTime(column, expected.type(), expected.values()[row]);
-      case INT64, FLOAT64, BOOL -> values[column] == expected.values()[row];
+      default -> values[column] == expected.values()[row];
     };
   }
 
@@ -325,7 +342,10 @@ final class OutputWriter implements Output {
       throw createFieldViolation(
           ErrorCode.INVALID_OUTPUT,
           column,
-          "is outside min " + field.min() + ", max " + field.max());
+          "is outside min %s, max %s"
+              .formatted(
+                  Decimals.formatBound(field.type(), field.min()),
+                  Decimals.formatBound(field.type(), field.max())));
     }
   }
 

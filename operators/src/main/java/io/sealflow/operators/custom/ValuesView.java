@@ -6,7 +6,9 @@ import io.sealflow.api.Values;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.Timestamps;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the current row of an {@link Invocation}. Columns are materialized on first use. */
@@ -69,6 +71,15 @@ class ValuesView implements Values {
     return getColumn(field.column()).type() == FieldType.TIMESTAMP_MICROS
         ? time
         : Timestamps.fromMillis(FieldType.TIMESTAMP_MICROS, time);
+  }
+
+  @Override
+  public BigDecimal getDecimal(InputField field) {
+    if (!field.type().isDecimal()) {
+      throw new IllegalArgumentException(
+          "field '" + field.name() + "' has type " + field.type() + ", not decimal");
+    }
+    return Decimals.toObject(field.type(), getRawValue(field, field.type()));
   }
 
   @Override

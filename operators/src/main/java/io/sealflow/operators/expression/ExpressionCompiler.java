@@ -5,11 +5,13 @@ import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.time.StoredZone;
 import io.sealflow.protocol.time.ZonedWindows;
+import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,13 +45,7 @@ public final class ExpressionCompiler {
         int index = aggregates.indexOf(aggregate);
         yield scope -> scope.aggregates().get(index);
       }
-      case Expression.Arithmetic arithmetic ->
-          new ArithmeticEvaluator(
-              arithmetic.operator(),
-              compileValue(arithmetic.left()),
-              compileValue(scaleRightOperand(arithmetic)),
-              arithmetic.type(),
-              ExpressionProperties.containsIntegerSum(arithmetic));
+      case Expression.Arithmetic arithmetic -> compileArithmetic(arithmetic);
       case Expression.Negate negate -> compileNegation(negate.operand());
       case Expression.Condition condition -> {
         ConditionEvaluator evaluator = compileCondition(condition);
@@ -65,6 +61,7 @@ public final class ExpressionCompiler {
               compileValue(conditional.otherwise()));
       case Expression.Coalesce coalesce ->
           ConditionalEvaluators.createCoalesce(coalesce.type(), compileValues(coalesce.operands()));
+
       case Expression.Cast cast ->
           compileFunction(cast, operands -> createCast(cast, operands.getFirst()));
       case Expression.Window window -> compileWindow(window);
@@ -88,6 +85,19 @@ public final class ExpressionCompiler {
         yield scope -> TruthVector.fromValues(value.evaluate(scope), scope.getRowCount());
       }
     };
+  }
+
+  private ValueEvaluator compileArithmetic(Expression.Arithmetic arithmetic) {
+    ValueEvaluator left = compileValue(arithmetic.left());
+    ValueEvaluator right = compileValue(scaleRightOperand(arithmetic));
+    FieldType type = arithmetic.type();
+    if (arithmetic.operator() == ArithmeticOperator.DIVIDE
+        && type != FieldType.INT64
+        && arithmetic.left().type().isExactNumber()) {
+      return new DecimalDivision(left, right, type, RoundingMode.HALF_UP);
+    }
+    boolean isWide = type.isDecimal() || ExpressionProperties.containsIntegerSum(arithmetic);
+    return new ArithmeticEvaluator(arithmetic.operator(), left, right, type, isWide);
   }
 
   /** Returns the right operand, in the unit of the timestamp to which it is added. */
@@ -158,14 +168,17 @@ public final class ExpressionCompiler {
     if (operand.type() == FieldType.FLOAT64) {
       return NumericFunctions.createFloatNegation(compileValue(operand));
     }
-    Literal zero = new Literal(FieldType.INT64, 0L);
+    Literal zero = new Literal(operand.type(), 0L);
     return compileValue(
-        new Expression.Arithmetic(ArithmeticOperator.SUBTRACT, zero, operand, FieldType.INT64));
+        new Expression.Arithmetic(ArithmeticOperator.SUBTRACT, zero, operand, operand.type()));
   }
 
   private ValueEvaluator compileFunction(
       Expression expression, Function<List<ValueEvaluator>, ValueEvaluator> factory) {
     List<ValueEvaluator> arguments = compileValues(expression.getOperands());
+    if (DecimalFunctions.appliesTo(expression)) {
+      return DecimalFunctions.create(expression, arguments);
+    }
     return hasWideFunctions && ExpressionProperties.containsIntegerSum(expression)
         ? WideFunctionEvaluator.create(expression, arguments, factory)
         : factory.apply(arguments);
@@ -187,6 +200,13 @@ public final class ExpressionCompiler {
   }
 
   private static ValueEvaluator createCall(Expression.Call call, List<ValueEvaluator> arguments) {
+    if (call.function() == ScalarFunction.FORMAT_FLOAT) {
+      return new StringFunctionEvaluator(
+          values -> ValueText.formatPlainFloat((Double) values[0]),
+          arguments,
+          FieldType.STRING,
+          ErrorCode.INVALID_CAST);
+    }
     if (call.arguments().getFirst().type() != FieldType.STRING) {
       return NumericFunctions.createCall(call.function(), arguments, call.type());
     }

@@ -38,6 +38,7 @@ public final class ExpressionProperties {
       case Expression.Negate negate -> negate.type() == FieldType.INT64;
       case Expression.Cast cast ->
           cast.operand().type() == FieldType.STRING
+              || cast.type().isDecimal()
               || cast.type() == FieldType.TIMESTAMP_MICROS
               || (cast.operand().type() == FieldType.FLOAT64
                   && cast.type() != FieldType.STRING
@@ -48,13 +49,12 @@ public final class ExpressionProperties {
     };
   }
 
-  /** Returns whether the value derives from an int64 sum, which may exceed 64 bits. */
+  /** Returns whether the value derives from an int64 or decimal sum, which may exceed its type. */
   public static boolean containsIntegerSum(Expression expression) {
     return Expressions.getAggregates(expression).stream()
         .anyMatch(
             aggregate ->
-                aggregate.function() == AggregateFunction.SUM
-                    && aggregate.type() == FieldType.INT64);
+                aggregate.function() == AggregateFunction.SUM && aggregate.type().isExactNumber());
   }
 
   private static boolean canFunctionFail(ScalarFunction function) {
@@ -65,7 +65,8 @@ public final class ExpressionProperties {
   }
 
   private static boolean isSafeDivision(Expression.Arithmetic arithmetic) {
-    return (arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE
+    return !arithmetic.type().isDecimal()
+        && (arithmetic.operator() == Expression.ArithmeticOperator.DIVIDE
             || arithmetic.operator() == Expression.ArithmeticOperator.MODULO)
         && arithmetic.right() instanceof Expression.Literal(_, Long divisor)
         && divisor > 0;

@@ -21,7 +21,7 @@ final class NumericFunctions {
   private NumericFunctions() {}
 
   /** Sets one row of a result from the operand's value, which is neither null nor failed. */
-  private interface RowFunction {
+  interface RowFunction {
     void computeRow(long value, int row, VectorBuilder result);
   }
 
@@ -203,8 +203,7 @@ final class NumericFunctions {
         (value, row, result) -> result.getValues()[row] = function.applyAsLong(value));
   }
 
-  private static ValueEvaluator createUnary(
-      ValueEvaluator operand, FieldType type, RowFunction function) {
+  static ValueEvaluator createUnary(ValueEvaluator operand, FieldType type, RowFunction function) {
     return scope -> {
       VectorBuilder result = new VectorBuilder(type, scope);
       long[] values = evaluateArguments(List.of(operand), scope, result).getFirst().values();

@@ -1,6 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.protocol.batch.Column;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The value of an expression for each row. A failure is a value too, so that conditional
  * expressions can evaluate every operand over all rows and ignore those that they do not select.
  *
- * @param wideValues for rows whose exact value derives from a sum and needs 65 to 128 bits. Such a
- *     row also has the failure OVERFLOW, which stands unless its consumer handles wide values.
+ * @param wideValues for rows whose exact value is a decimal or derives from a sum, and exceeds its
+ *     type but not 128 bits. Such a row also has the failure OVERFLOW, which stands unless its
+ *     consumer handles wide values.
  */
 public record ValueVector(
     Column column, Failures failures, @Nullable BigInteger @Nullable [] wideValues) {
@@ -39,6 +41,10 @@ public record ValueVector(
   BigInteger getExactValue(int row) {
     BigInteger wide = getWideValue(row);
     return wide == null ? BigInteger.valueOf(column.values()[row]) : wide;
+  }
+
+  BigDecimal getExactDecimal(int row) {
+    return new BigDecimal(getExactValue(row), column.type().getScale());
   }
 
   /** Adds the failures, except those of wide values, to {@code target}. */

@@ -3,7 +3,9 @@ package io.sealflow.operators.expression;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.Timestamps;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,6 +78,7 @@ public final class VectorBuilder {
       case String text -> values[row] = addStrings(text);
       case Double number -> values[row] = Double.doubleToLongBits(number);
       case Boolean flag -> values[row] = flag ? 1 : 0;
+      case BigDecimal number -> values[row] = Decimals.fromObject(type, number);
       default ->
           values[row] = type.isTimestamp() ? Timestamps.fromObject(type, value) : (Long) value;
     }
@@ -83,7 +86,8 @@ public final class VectorBuilder {
 
   /** Sets an integer of any size; see {@link ValueVector#wideValues}. */
   public void setExactValue(int row, BigInteger value) {
-    if (value.bitLength() < Long.SIZE) {
+    if (value.bitLength() < Long.SIZE
+        && (!type.isDecimal() || Decimals.isInRange(value.longValue()))) {
       values[row] = value.longValue();
       return;
     }
@@ -145,7 +149,19 @@ public final class VectorBuilder {
     }
   }
 
+  /** Marks each decimal that fits 64 bits, but not 18 digits, as a wide value. */
+  private void widenDecimals() {
+    for (int row = 0; row < rowCount; row++) {
+      if (!Decimals.isInRange(values[row]) && isDefined(row)) {
+        setExactValue(row, BigInteger.valueOf(values[row]));
+      }
+    }
+  }
+
   public ValueVector build() {
+    if (type.isDecimal()) {
+      widenDecimals();
+    }
     if (type == FieldType.STRING && dictionary.isEmpty()) {
       dictionary.add("");
     }

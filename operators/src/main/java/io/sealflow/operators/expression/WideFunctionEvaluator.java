@@ -1,6 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.model.expression.Expression;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +35,7 @@ record WideFunctionEvaluator(
       return switch (call.function()) {
         case LEAST -> Collections::min;
         case GREATEST -> Collections::max;
+        case ABS -> call.type().isDecimal() ? values -> values.getFirst().abs() : null;
         case SIGN -> values -> (long) values.getFirst().signum();
         default -> null;
       };
@@ -41,8 +43,12 @@ record WideFunctionEvaluator(
     return switch (expression.type()) {
       case INT64, TIMESTAMP -> List::getFirst;
       case BOOL -> values -> values.getFirst().signum() != 0;
-      case STRING -> values -> values.getFirst().toString();
-      case FLOAT64, TIMESTAMP_MICROS -> null;
+      case STRING ->
+          values ->
+              new BigDecimal(
+                      values.getFirst(), expression.getOperands().getFirst().type().getScale())
+                  .toPlainString();
+      default -> null;
     };
   }
 

@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.LookupTable;
 import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.operators.RecordVersions;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -100,8 +101,11 @@ final class ComponentVariants {
     for (int column = 0; column < table.schema().size(); column++) {
       var values = new LongSummaryStatistics();
       for (int row = 0; row < table.rowCount(); row++) {
-        if (table.columns().get(column).getObject(row) instanceof Long value) {
-          values.accept(value);
+        Object value = table.columns().get(column).getObject(row);
+        if (value instanceof Long number) {
+          values.accept(number);
+        } else if (value instanceof BigDecimal decimal) {
+          values.accept(decimal.unscaledValue().longValueExact());
         }
       }
       ranges.put(

@@ -49,7 +49,7 @@ final class ConditionImplication {
 
   private static @Nullable BigDecimal findNumber(Expression constant) {
     return switch (constant) {
-      case Expression.Literal(var _, Long value) -> BigDecimal.valueOf(value);
+      case Expression.Literal(var type, Long value) -> BigDecimal.valueOf(value, type.getScale());
       case Expression.Literal(var _, Double value) when Double.isFinite(value) ->
           new BigDecimal(value);
       case Expression.Cast(var operand, var type, _) when type == FieldType.FLOAT64 ->

@@ -129,7 +129,10 @@ final class DefinitionSynthesizer {
     return switch (expression.type()) {
       case INT64 -> new Expression.Literal(FieldType.INT64, 0L);
       case FLOAT64 -> new Expression.Literal(FieldType.FLOAT64, 0.0);
-      default -> expression;
+      default ->
+          expression.type().isDecimal()
+              ? new Expression.Literal(expression.type(), 0L)
+              : expression;
     };
   }
 

@@ -9,6 +9,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventRules {
   private EventRules() {}
 
-  /** Returns whether {@code field} has a minimum or a maximum. */
+  /** Returns whether {@code field} has a minimum or a maximum, as every decimal has. */
   public static boolean hasBounds(Field field) {
-    return field.min() != null || field.max() != null;
+    return field.min() != null || field.max() != null || field.type().isDecimal();
   }
 
   /** Returns whether the first {@code count} fields exist and include every required one. */
@@ -99,12 +100,16 @@ public final class EventRules {
       return "OVERFLOW: field '%s' is %d ms, and a derived window of it would start below the least timestamp"
           .formatted(field.name(), column.values()[row]);
     }
+    if (field.type().isDecimal() && !Decimals.isInRange(column.values()[row])) {
+      return "field '%s' is %s, which has more than %d digits"
+          .formatted(field.name(), column.getObject(row), FieldType.DECIMAL_DIGITS);
+    }
     return "field '%s' is %s, outside%s%s"
         .formatted(
             field.name(),
             column.getObject(row),
-            field.min() == null ? "" : " min " + field.min(),
-            field.max() == null ? "" : " max " + field.max());
+            field.min() == null ? "" : " min " + Decimals.formatBound(field.type(), field.min()),
+            field.max() == null ? "" : " max " + Decimals.formatBound(field.type(), field.max()));
   }
 
   /**

@@ -3,7 +3,10 @@ package io.sealflow.protocol.seal;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Decimals;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -35,7 +38,9 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
     return new SealKey(value, NO_TAIL, SINGLE_NUMBER);
   }
 
-  /** Returns the key of {@code values}, each a Long, Integer, Double, Boolean or String. */
+  /**
+   * Returns the key of {@code values}, each a Long, Integer, BigDecimal, Double, Boolean or String.
+   */
   public static SealKey ofValues(List<?> values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     List<FieldType> types = new ArrayList<>(values.size());
@@ -111,6 +116,7 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
         length++;
       }
       length += (type == FieldType.STRING || type == FieldType.BOOL) ? 1 : Long.BYTES;
+      length += type.isDecimal() ? Long.BYTES : 0;
     }
     return length;
   }
@@ -135,12 +141,20 @@ public record SealKey(long head, byte[] tail, List<FieldType> types)
       long bits = CanonicalValues.encodeFloat(number);
       writeLong(bits ^ ((bits >> 63) >>> 1), bytes);
       return FieldType.FLOAT64;
+    } else if (value instanceof BigDecimal number) {
+      // The integer and the fraction apart, so that the key does not depend on the scale.
+      FieldType fractionType = FieldType.DECIMAL_18;
+      BigDecimal integer = number.setScale(0, RoundingMode.FLOOR);
+      writeLong(integer.longValueExact(), bytes);
+      writeLong(Decimals.fromObject(fractionType, number.subtract(integer)), bytes);
+      return fractionType;
     } else if (value instanceof Long || value instanceof Integer) {
       writeLong(((Number) value).longValue(), bytes);
       return FieldType.INT64;
     } else {
       throw new IllegalArgumentException(
-          "a seal key value must be a Long, Integer, Double, Boolean or String, but is " + value);
+          "a seal key value must be a Long, Integer, BigDecimal, Double, Boolean or String, but is "
+              + value);
     }
   }
 

@@ -171,10 +171,9 @@ final class EntryValidator {
     if (field.type() == FieldType.FLOAT64) {
       return !EventRules.hasBounds(field);
     }
-    Number min = field.min();
-    Number max = field.max();
-    return (min == null || batch.getLowerBound(index) >= min.longValue())
-        && (max == null || batch.getUpperBound(index) <= max.longValue());
+    return !EventRules.hasBounds(field)
+        || (field.containsLong(batch.getLowerBound(index))
+            && field.containsLong(batch.getUpperBound(index)));
   }
 
   private static @Nullable String findSealViolation(

@@ -154,6 +154,7 @@ final class PivaraSample {
       case BOOL -> random.nextBoolean();
       case STRING -> "text-" + random.nextInt(3);
       case TIMESTAMP, TIMESTAMP_MICROS -> START_MILLIS + random.nextInt(SPAN_MILLIS);
+      default -> throw new IllegalArgumentException("pivara has no " + field.type());
     };
   }
 

@@ -3,6 +3,7 @@ package io.sealflow.testkit.oracle;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -26,6 +27,7 @@ final class CanonicalOrder {
     return switch (left) {
       case Long number -> number.compareTo((Long) right);
       case BigInteger number -> number.compareTo((BigInteger) right);
+      case BigDecimal number -> number.compareTo((BigDecimal) right);
       case Double number -> number.compareTo((Double) right);
       case Boolean flag -> flag.compareTo((Boolean) right);
       default ->

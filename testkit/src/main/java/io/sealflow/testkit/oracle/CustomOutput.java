@@ -9,6 +9,7 @@ import io.sealflow.api.OutputField;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
 import io.sealflow.protocol.batch.Timestamps;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,6 +69,11 @@ final class CustomOutput implements Output {
   @Override
   public Output setMicros(OutputField field, long epochMicros) {
     return setValue(field, Times.createFromMicros(epochMicros));
+  }
+
+  @Override
+  public Output setDecimal(OutputField field, BigDecimal value) {
+    return setValue(field, DecimalNumbers.checkDigits(value.setScale(field.type().getScale())));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.api.Input;
 import io.sealflow.api.InputField;
 import io.sealflow.api.Row;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ record CustomRow(@Nullable Input input, Tuple values) implements Row {
   @Override
   public long getMicros(InputField field) {
     return Times.getMicros(getValue(field));
+  }
+
+  @Override
+  public BigDecimal getDecimal(InputField field) {
+    return (BigDecimal) getValue(field);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.model.expression.ScalarFunction;
+import io.sealflow.model.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -25,6 +26,9 @@ final class Functions {
       case Long number ->
           (Object)
               (function == ScalarFunction.ABS ? Math.absExact(number) : (long) Long.signum(number));
+      case BigDecimal number -> DecimalNumbers.applyFunction(function, number);
+      case Double number when function == ScalarFunction.FORMAT_FLOAT ->
+          ValueText.formatPlainFloat(number);
       case Double number ->
           (Object) applyCheckedFloatFunction(function, number, arguments.getLast());
       default -> applyStringFunction(function, (String) arguments.getFirst(), arguments);

@@ -3,6 +3,7 @@ package io.sealflow.testkit.oracle;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -89,6 +90,9 @@ final class GroupAggregates {
   }
 
   private static Object addToSum(@Nullable Object sum, Object argument) {
+    if (argument instanceof BigDecimal decimal) {
+      return sum == null ? decimal : decimal.add((BigDecimal) sum);
+    }
     if (argument instanceof Double number) {
       return (sum == null ? 0.0 : (Double) sum) + number;
     }
@@ -106,7 +110,12 @@ final class GroupAggregates {
           (Object) (state.distinctValues == null ? 0L : (long) state.distinctValues.size());
       case SUM, MIN, MAX -> state.value;
       case AVG ->
-          state.value instanceof Number sum ? (Object) (sum.doubleValue() / state.count) : null;
+          state.value instanceof BigDecimal total
+              ? DecimalNumbers.applyOperator(
+                  Expression.ArithmeticOperator.DIVIDE, total, state.count, aggregate.type())
+              : state.value instanceof Number sum
+                  ? (Object) (sum.doubleValue() / state.count)
+                  : null;
     };
   }
 }

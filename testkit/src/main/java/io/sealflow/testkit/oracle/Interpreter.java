@@ -7,6 +7,7 @@ import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.time.StoredZone;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ record Interpreter(
 
   @Nullable Object evaluateNarrow(Expression expression) {
     Object value = evaluate(expression);
+    if (value instanceof BigDecimal decimal) {
+      return DecimalNumbers.checkDigits(decimal);
+    }
     return value instanceof BigInteger wide ? (Object) wide.longValueExact() : value;
   }
 
@@ -67,11 +71,7 @@ record Interpreter(
       case Expression.FieldReference reference -> row.get(reference.index());
       case Aggregate aggregate -> aggregates.apply(aggregate);
       case Expression.Condition condition -> evaluateCondition(condition);
-      case Expression.Arithmetic shift when shift.type() == FieldType.TIMESTAMP_MICROS ->
-          evaluateShift(shift);
-      case Expression.Arithmetic arithmetic ->
-          Numbers.applyOperator(
-              arithmetic.operator(), evaluate(arithmetic.left()), evaluate(arithmetic.right()));
+      case Expression.Arithmetic arithmetic -> evaluateArithmetic(arithmetic);
       case Expression.Negate negate -> Numbers.negateNumber(evaluate(negate.operand()));
       case Expression.Case conditional -> evaluateCase(conditional);
       case Expression.Coalesce coalesce -> evaluateCoalesce(coalesce);
@@ -153,6 +153,17 @@ record Interpreter(
     return null;
   }
 
+  private @Nullable Object evaluateArithmetic(Expression.Arithmetic arithmetic) {
+    if (arithmetic.type() == FieldType.TIMESTAMP_MICROS) {
+      return evaluateShift(arithmetic);
+    }
+    Object left = evaluate(arithmetic.left());
+    Object right = evaluate(arithmetic.right());
+    return left instanceof BigDecimal || right instanceof BigDecimal
+        ? DecimalNumbers.applyOperator(arithmetic.operator(), left, right, arithmetic.type())
+        : Numbers.applyOperator(arithmetic.operator(), left, right);
+  }
+
   private @Nullable Object evaluateShift(Expression.Arithmetic shift) {
     Object time = evaluate(shift.left());
     Object distance =
@@ -175,6 +186,10 @@ record Interpreter(
   }
 
   private @Nullable Object evaluateCast(Expression.Cast cast) {
+    if (cast.type().isDecimal() || cast.operand().type().isDecimal()) {
+      Object number = evaluate(cast.operand());
+      return number == null ? null : DecimalNumbers.convertValue(number, cast.type());
+    }
     boolean isToFloat = cast.type() == FieldType.FLOAT64;
     Object value = evaluateArgument(cast.operand(), isToFloat || hasWideFunctions);
     if (value == null) {
@@ -194,8 +209,7 @@ record Interpreter(
       case STRING -> ValueText.formatValue(cast.operand().type(), value);
       case FLOAT64 -> (Object) (((Number) value).doubleValue() + 0.0);
       case BOOL -> (Object) ((Long) value != 0);
-      case INT64, TIMESTAMP, TIMESTAMP_MICROS ->
-          Times.checkRange(cast.type(), Numbers.convertToLong(value));
+      default -> Times.checkRange(cast.type(), Numbers.convertToLong(value));
     };
   }
 

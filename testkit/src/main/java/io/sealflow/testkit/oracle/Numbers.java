@@ -38,6 +38,9 @@ final class Numbers {
   }
 
   static @Nullable Object negateNumber(@Nullable Object value) {
+    if (value instanceof BigDecimal decimal) {
+      return decimal.negate();
+    }
     return value instanceof Double number
         ? (Object) (-number)
         : applyOperator(ArithmeticOperator.SUBTRACT, 0L, value);
@@ -45,6 +48,9 @@ final class Numbers {
 
   /** Compares as SQL does: -0.0 equals 0.0, and NaN is the greatest value. */
   static int compareNumbers(Number left, Number right) {
+    if (left instanceof BigDecimal decimal) {
+      return decimal.compareTo((BigDecimal) right);
+    }
     if (left instanceof Double) {
       // Adding 0.0 converts -0.0 to 0.0.
       return Double.compare(left.doubleValue() + 0.0, right.doubleValue() + 0.0);

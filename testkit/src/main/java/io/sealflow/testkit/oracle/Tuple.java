@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable record of boxed values: Long (int64, timestamp), Double, Boolean, String or null. A
- * timestamp with a fraction of a millisecond is an Instant.
+ * An immutable record of boxed values: Long (int64, timestamp), BigDecimal, Double, Boolean, String
+ * or null. A timestamp with a fraction of a millisecond is an Instant.
  */
 public final class Tuple {
   private final @Nullable Object[] values;

@@ -103,6 +103,13 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void decimalsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateDecimals(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void speculativeThresholdsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(

@@ -148,6 +148,18 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /** Returns a pipeline with components that read decimals. */
+  static String generateDecimals(Random random) {
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources();
+    pipelines.tryAdd("amounts", RandomDecimals.AMOUNTS);
+    for (int count = 0; count < 3; ) {
+      count += pipelines.tryAdd("d" + count, RandomDecimals.generateDefinition(random)) ? 1 : 0;
+    }
+    pipelines.addChain("amounts", 1);
+    return pipelines.generate(0);
+  }
+
   private boolean tryAddPrefixRelease() {
     String definition =
         random.nextInt(4) == 0

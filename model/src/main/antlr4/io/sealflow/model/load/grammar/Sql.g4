@@ -34,11 +34,13 @@ primary
   | TIMESTAMP STRING                                                      # timestampLiteral
   | '(' expression ')'                                                    # parenthesized
   | CASE subject=expression? branch+ (ELSE otherwise=expression)? END     # conditional
-  | CAST '(' expression AS name ')'                                       # cast
+  | CAST '(' expression AS typeName ')'                                   # cast
   | name '(' (star='*' | DISTINCT? arguments+=expression (',' arguments+=expression)*)? ')'
       (FILTER '(' WHERE filter=expression ')')?                           # call
   | name                                                                  # reference
   ;
+
+typeName : name ('(' INTEGER (',' INTEGER)? ')')? ;
 
 branch : WHEN expression THEN expression ;
 
