@@ -177,7 +177,7 @@ final class BufferedProducer implements Producer {
   }
 
   private CompletableFuture<Void> addAutoSeal() {
-    long time = session.getAutomaticSealTime();
+    long time = session.computeFinalSealTime();
     return time == SealMap.OPEN
             || roundDown(SealMap.ofAllKeys(time), checkSeal(time)).getMinTime()
                 <= getSealedRegion().getMinTime()

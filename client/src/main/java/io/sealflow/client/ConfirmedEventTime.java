@@ -1,108 +1,159 @@
 package io.sealflow.client;
 
-import io.sealflow.api.Field;
-import io.sealflow.api.FieldType;
-import io.sealflow.api.Schema;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
 
 /**
- * Derives a seal from event times, such that one outlier makes none of its successors late. A time
- * that exceeds all earlier ones by more than the lateness is a jump. It counts only if the next
- * saved event is at most the lateness behind it. Future times count as for {@link
- * ProducerOptions.AutoSeal#EVENT_TIME}. Not thread-safe.
+ * Derives the seal of a live producer from its event times, such that outliers make none of their
+ * successors late. Future times go to {@link FutureTimes} and the others to an {@link
+ * OutlierFilter}, whose votes the clock can end early. Not thread-safe.
  */
 public final class ConfirmedEventTime {
-  private static final Schema TIME_SCHEMA = Schema.of(Field.of("time", FieldType.TIMESTAMP));
+  /**
+   * A vote of n events ends after an n-th of this time, if no event waits. Otherwise a feed that
+   * ends with a jump would leave its windows open.
+   */
+  public static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
 
-  private final EventTimeTracker tracker = new EventTimeTracker();
+  /** The write time of an event that has none. */
+  public static final long NO_WRITE_TIME = SealMap.OPEN;
+
+  private final FutureTimes futureTimes = new FutureTimes();
   private final long latenessMillis;
-  private long confirmedTime = SealMap.OPEN;
+  private final int minFirstVoteCount;
+  private OutlierFilter filter;
 
-  /** The time of the last event if that was a jump, and otherwise {@link SealMap#OPEN}. */
-  private long jumpTime = SealMap.OPEN;
+  /** The time since which all events were at most the lateness behind the clock, or CLOSED. */
+  private long firstCurrentTime = SealMap.CLOSED;
 
-  /** Whether the last event was at most the lateness behind the clock. */
-  private boolean isFeedCurrent;
+  /** Whether the last event that was not in the future had happened before it was written. */
+  private boolean areWriteTimesBounds;
 
-  public ConfirmedEventTime(Duration lateness) {
+  /**
+   * @param sealedTime what the producer has sealed for all keys
+   * @param minFirstVoteCount the events that suffice for the first time of a producer without seal
+   */
+  public ConfirmedEventTime(Duration lateness, long sealedTime, int minFirstVoteCount) {
+    this.minFirstVoteCount = minFirstVoteCount;
     latenessMillis = lateness.toMillis();
+    filter = new OutlierFilter(latenessMillis);
+    if (sealedTime != SealMap.OPEN) {
+      filter.confirmTime(Math.min(sealedTime, Long.MAX_VALUE - latenessMillis) + latenessMillis);
+    }
   }
 
-  /** Adds the first {@code rowCount} of {@code times}, apart from those that were refused. */
-  public void addSavedTimes(Column times, int rowCount, SendResult result, long nowMillis) {
-    if (confirmedTime > nowMillis) {
-      // The clock has been set back.
-      confirmedTime = SealMap.OPEN;
-    }
+  /**
+   * Adds the first {@code rowCount} of {@code times}, apart from those of {@code refusals}.
+   *
+   * @param writeTimes when each row was written to the system from which it is read
+   */
+  public void addSavedTimes(
+      Column times,
+      int rowCount,
+      List<SendResult.Refusal> refusals,
+      IntToLongFunction writeTimes,
+      long nowMillis) {
+    handleClockChange(nowMillis);
     BitSet refusedRows = new BitSet();
-    result.refusals().forEach(refusal -> refusedRows.set(refusal.row()));
-    BatchBuilder countedTimes = new BatchBuilder(TIME_SCHEMA);
+    refusals.forEach(refusal -> refusedRows.set(refusal.row()));
     for (int row = 0; row < rowCount; row++) {
       if (!refusedRows.get(row) && !times.isNull(row)) {
-        long time = times.getMillis(row);
-        addTime(countedTimes, time > nowMillis ? time : updateConfirmedTime(time, nowMillis));
+        addSavedTime(times.getMillis(row), writeTimes.applyAsLong(row), nowMillis);
       }
     }
-    trackTimes(countedTimes, nowMillis);
   }
 
-  /** Returns the time of the last event if that was a jump, and otherwise {@link SealMap#OPEN}. */
+  /** Returns the time of the last event if that is a jump, and otherwise {@link SealMap#OPEN}. */
   public long getJumpTime() {
-    return jumpTime;
+    return filter.getJumpTime();
   }
 
   /** Continues after an event for which {@link #getJumpTime} has returned {@code time}. */
-  public void restoreJumpTime(long time) {
-    jumpTime = time;
+  public void restoreJumpTime(long time, long nowMillis) {
+    filter.addTime(time, nowMillis);
   }
 
-  public boolean hasUnconfirmedJump() {
-    return jumpTime != SealMap.OPEN;
+  /** Returns whether the {@link #VOTE_TIMEOUT} has advanced the time. */
+  public boolean endExpiredVotes(long nowMillis, BooleanSupplier hasNoWaitingEvents) {
+    long initialTime = filter.getConfirmedTime();
+    if (!isVoteExpired(nowMillis)
+        || filter.getJumpTime() == SealMap.OPEN
+        || !hasNoWaitingEvents.getAsBoolean()) {
+      return false;
+    }
+    long previousTime;
+    do {
+      previousTime = filter.getConfirmedTime();
+      filter.endVote();
+    } while (filter.getConfirmedTime() > previousTime && isVoteExpired(nowMillis));
+    return filter.getConfirmedTime() > initialTime;
   }
 
-  /** Counts the time of the last event although it has no successor. */
-  public void confirmJump(long nowMillis) {
-    confirmedTime = Math.max(confirmedTime, jumpTime);
-    jumpTime = SealMap.OPEN;
-    BatchBuilder countedTimes = new BatchBuilder(TIME_SCHEMA);
-    addTime(countedTimes, confirmedTime);
-    trackTimes(countedTimes, nowMillis);
+  /** Ends the votes of an input that has no further events. */
+  void endAllVotes() {
+    filter.endAllVotes();
   }
 
   /** Returns the highest time that counts minus the lateness, or {@link SealMap#OPEN}. */
-  public long getSealTime(long nowMillis) {
-    return subtractLateness(tracker.getSealTime(nowMillis));
+  public long computeSealTime(long nowMillis) {
+    handleClockChange(nowMillis);
+    if (filter.getConfirmedTime() == SealMap.OPEN && filter.getVoteCount() >= minFirstVoteCount) {
+      filter.endVote();
+    }
+    return subtractLateness(filter.getConfirmedTime());
   }
 
-  private long updateConfirmedTime(long time, long nowMillis) {
-    if (time >= subtractLateness(jumpTime)) {
-      confirmedTime = Math.max(confirmedTime, jumpTime);
+  private boolean isVoteExpired(long nowMillis) {
+    int voteCount = filter.getVoteCount();
+    return voteCount > 0
+        && (nowMillis - filter.getVoteStartMillis()) * voteCount >= VOTE_TIMEOUT.toMillis();
+  }
+
+  private void handleClockChange(long nowMillis) {
+    if (filter.getConfirmedTime() > nowMillis) {
+      filter = new OutlierFilter(latenessMillis);
     }
-    // Between two events that were both current on arrival, the clock explains the difference.
+  }
+
+  private void addSavedTime(long time, long writeTime, long nowMillis) {
+    boolean isAfterWrite = subtractLateness(time) > writeTime;
+    if (isAfterWrite && areWriteTimesBounds && writeTime != NO_WRITE_TIME && filter.isJump(time)) {
+      addFutureTime(time, Math.min(writeTime, nowMillis));
+      return;
+    }
+    if (time > nowMillis) {
+      addFutureTime(time, nowMillis);
+      return;
+    }
+    futureTimes.clear();
+    areWriteTimesBounds = !isAfterWrite;
     boolean isCurrent = time >= subtractLateness(nowMillis);
-    boolean isJump = subtractLateness(time) > confirmedTime && !(isCurrent && isFeedCurrent);
-    isFeedCurrent = isCurrent;
-    jumpTime = isJump ? time : SealMap.OPEN;
-    confirmedTime = isJump ? confirmedTime : Math.max(confirmedTime, time);
-    return confirmedTime;
+    long confirmedTime = filter.getConfirmedTime();
+    boolean isFeedCurrent =
+        firstCurrentTime != SealMap.CLOSED
+            && (confirmedTime >= firstCurrentTime || confirmedTime == SealMap.OPEN);
+    if (isCurrent && isFeedCurrent) {
+      // The clock explains the difference to the previous event.
+      filter.confirmTime(time);
+    } else {
+      filter.addTime(time, nowMillis);
+    }
+    firstCurrentTime = isCurrent ? Math.min(firstCurrentTime, time) : SealMap.CLOSED;
+  }
+
+  private void addFutureTime(long time, long clockMillis) {
+    long passedTime = futureTimes.addTime(time, clockMillis);
+    if (passedTime != SealMap.OPEN) {
+      filter.confirmTime(passedTime);
+    }
   }
 
   private long subtractLateness(long time) {
     return SealMap.subtractLateness(time, latenessMillis);
-  }
-
-  private static void addTime(BatchBuilder times, long time) {
-    times.getColumn(0).addLong(time);
-    times.endRow();
-  }
-
-  private void trackTimes(BatchBuilder times, long nowMillis) {
-    int rowCount = times.getRowCount();
-    tracker.addSavedTimes(times.build().getColumn(0), rowCount, List.of(), nowMillis);
   }
 }

@@ -124,7 +124,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * As {@link #flush}, and then commits the automatic seal that those calls allow, which otherwise
-   * follows within 100 ms.
+   * follows within 100 ms. A jump in the last event times counts at once, so call this at the end
+   * of the input.
    */
   CompletableFuture<Void> flushAutoSeal();
 

@@ -34,7 +34,10 @@ public record ProducerOptions(
     NONE,
     /** Seals the wall clock time minus the allowed lateness, also while the producer is idle. */
     WALL_CLOCK,
-    /** Seals the highest event time that the clock has passed, minus the allowed lateness. */
+    /**
+     * Seals the highest event time that the clock has passed and that is no {@link
+     * ConfirmedEventTime outlier}, minus the allowed lateness.
+     */
     EVENT_TIME
   }
 

@@ -36,7 +36,7 @@ final class ProducerSession {
   private final EntryAssembler assembler;
   private final RetryResolver retries;
   private final SealAdmission admission;
-  private final EventTimeTracker eventTimes;
+  private final ConfirmedEventTime eventTimes;
   private final ReplayMemory replayMemory;
 
   /** Requests that wait for credit, or behind one that does. */
@@ -72,10 +72,10 @@ final class ProducerSession {
     this.replayMemory = replayMemory;
     source = writer.getSource();
     lastOutcomeNanos = loop.getMonotonicNanos();
-    eventTimes = new EventTimeTracker();
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
+    eventTimes = new ConfirmedEventTime(options.allowedLateness(), state.marks().getMinTime(), 1);
     retries = new RetryResolver(source, options.isInputImmutable());
     assembler = new EntryAssembler(source, writer, state, retries);
     buffer =
@@ -217,6 +217,8 @@ final class ProducerSession {
     if (seal == null || !seal.isTimed()) {
       return;
     }
+    eventTimes.endExpiredVotes(
+        loop.getWallClockMillis(), () -> isAcknowledged() && buffer.getCallCount() == 0);
     long automaticTime = getAdmittedSealTime();
     if (automaticTime != SealMap.OPEN) {
       appendRequests();
@@ -430,21 +432,30 @@ final class ProducerSession {
     return isAutomaticSealRefused ? SealMap.OPEN : time;
   }
 
-  long getAutomaticSealTime() {
-    long time =
-        switch (options.autoSeal()) {
-          case NONE -> SealMap.OPEN;
-          case WALL_CLOCK -> loop.getWallClockMillis();
-          case EVENT_TIME -> eventTimes.getSealTime(loop.getWallClockMillis());
-        };
-    return SealMap.subtractLateness(time, options.allowedLateness().toMillis());
+  /** Returns the automatic seal of an input that has no further events. */
+  long computeFinalSealTime() {
+    eventTimes.endAllVotes();
+    return getAutomaticSealTime();
+  }
+
+  private long getAutomaticSealTime() {
+    return switch (options.autoSeal()) {
+      case NONE -> SealMap.OPEN;
+      case WALL_CLOCK ->
+          SealMap.subtractLateness(loop.getWallClockMillis(), options.allowedLateness().toMillis());
+      case EVENT_TIME -> eventTimes.computeSealTime(loop.getWallClockMillis());
+    };
   }
 
   private void observeEventTimes(EventsRequest request) {
     Column times = request.eventTimes;
     if (times != null) {
       eventTimes.addSavedTimes(
-          times, request.batch.rowCount(), request.refusals, loop.getWallClockMillis());
+          times,
+          request.batch.rowCount(),
+          request.refusals,
+          row -> ConfirmedEventTime.NO_WRITE_TIME,
+          loop.getWallClockMillis());
     }
   }
 }

@@ -32,6 +32,7 @@ final class KafkaBroker implements AutoCloseable {
       listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$s
       controller.listener.names=CONTROLLER
       log.dirs=%3$s
+      log.cleaner.backoff.ms=500
       log.cleaner.dedupe.buffer.size=4194304
       authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
       allow.everyone.if.no.acl.found=true

@@ -24,9 +24,10 @@ class KafkaTopicsTest {
       pipeline: topics
       sources:
         compacted: {fields: {id: int64}}
+        cleaned: {fields: {id: int64}}
         altered: {fields: {id: int64}}
         replicated: {fields: {id: int64}}
-      sinks: [compacted, altered, replicated]
+      sinks: [compacted, cleaned, altered, replicated]
       """;
 
   @TempDir static Path directory;
@@ -69,13 +70,7 @@ class KafkaTopicsTest {
     try (ChildProcess importer = startImport("altered");
         SinkRecords records = pipeline.openSink("altered")) {
       assertThat(records.readAtLeast(1)).hasSize(1);
-      var change =
-          new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.SET);
-      broker
-          .admin
-          .incrementalAlterConfigs(Map.of(getResource("altered"), List.of(change)))
-          .all()
-          .get();
+      setCleanupPolicy("altered", "compact");
       Conditions.waitUntil(
           "the import exits",
           () -> {
@@ -84,6 +79,36 @@ class KafkaTopicsTest {
           });
       assertThat(importer.waitForExit().error()).contains("cleanup.policy=compact");
     }
+  }
+
+  @Test
+  void importStopsAtRecordsThatAnEarlierPolicyHasCompacted() throws Exception {
+    broker.createTopic(
+        "cleaned",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    sendKeyedRecord("cleaned");
+    Conditions.waitUntil(
+        "the first record is compacted",
+        () -> {
+          sendKeyedRecord("cleaned");
+          return broker.readCommitted("cleaned").getFirst().offset() > 0;
+        });
+    setCleanupPolicy("cleaned", "delete");
+    Conditions.waitUntil(
+        "an import has found the gap",
+        () -> {
+          // A broker may still report the earlier policy.
+          try (ChildProcess importer = startImport("cleaned")) {
+            return importer.waitForExit().error().contains("cleaned-0 from offset 0");
+          }
+        });
+  }
+
+  private static void setCleanupPolicy(String topic, String policy) throws Exception {
+    var change =
+        new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
+    broker.admin.incrementalAlterConfigs(Map.of(getResource(topic), List.of(change))).all().get();
   }
 
   @Test

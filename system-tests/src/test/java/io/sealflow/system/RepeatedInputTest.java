@@ -124,6 +124,34 @@ class RepeatedInputTest {
   }
 
   @Test
+  void outlyingLinesMakeNoSuccessorLate() throws Exception {
+    // The bursts include one across the seal after line 65,536.
+    Stream<String> lines =
+        LongStream.range(0, 80_000)
+            .mapToObj(line -> "-800," + ((line + 50) % 8192 < 100 ? line + 300_000 : line));
+    Path file =
+        Files.write(
+            directory.resolve("outliers.csv"), Stream.concat(Stream.of("id,time"), lines).toList());
+
+    CommandResult result =
+        CommandResult.execute(
+            "produce",
+            "events",
+            file,
+            "--producer=outliers",
+            "--max-lateness=1s",
+            "--rejected",
+            directory.resolve("outliers.jsonl"),
+            "--cluster",
+            directory.resolve("cluster"));
+
+    assertThat(result.output()).contains("80000 saved");
+    try (Producer producer = openProducer("outliers")) {
+      assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(78_900);
+    }
+  }
+
+  @Test
   void repeatedCommandRejectsTheSameLines() throws Exception {
     long[] times = drawTimes(new Random(1));
     Path file =

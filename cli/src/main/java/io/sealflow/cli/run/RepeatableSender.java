@@ -1,5 +1,6 @@
 package io.sealflow.cli.run;
 
+import io.sealflow.cli.run.InputEventTime.Snapshot;
 import io.sealflow.client.EarlierDefinition;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
@@ -19,7 +20,6 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,29 +37,30 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   private final Input input;
   private final @Nullable Long maxLatenessMillis;
 
-  /** The highest time of the saved lines that precede the first attempt of these files. */
-  private final AtomicLong maxComparedTime = new AtomicLong(SealMap.OPEN);
+  /** That of the saved lines that precede the first attempt of these files. */
+  private final InputEventTime comparedTime;
 
   private long block;
 
   /** Whether the lines may have had other times and outcomes than they are parsed to now. */
   private volatile boolean hasOtherFormats;
 
-  private long maxTime = SealMap.OPEN;
+  private final InputEventTime eventTime;
+  private Snapshot timeBeforeBlock = Snapshot.EMPTY;
 
-  /** The highest event time before the present block, apart from those in the future. */
-  private long maxTimeBeforeBlock = SealMap.OPEN;
+  /** As {@link #eventTime}, if changed formats affect no line. It never advances a seal. */
+  private final InputEventTime predictedTime;
 
-  /** As {@link #maxTime}, if changed formats affect no line. It never advances a seal. */
-  private long predictedMaxTime = SealMap.OPEN;
-
-  private long predictedMaxTimeBeforeBlock = SealMap.OPEN;
+  private Snapshot predictedTimeBeforeBlock = Snapshot.EMPTY;
 
   /** With {@code maxLatenessMillis}, the source must have a timed seal. */
   public RepeatableSender(Producer producer, Input input, @Nullable Long maxLatenessMillis) {
     this.producer = producer;
     this.input = input;
     this.maxLatenessMillis = maxLatenessMillis;
+    comparedTime = new InputEventTime(input, maxLatenessMillis);
+    eventTime = new InputEventTime(input, maxLatenessMillis);
+    predictedTime = new InputEventTime(input, maxLatenessMillis);
   }
 
   @Override
@@ -67,8 +68,10 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     int rowCount = batch.rowCount();
     if (getBlock(sequences[0]) > block) {
       block = getBlock(sequences[0]);
+      timeBeforeBlock = eventTime.takeSnapshot();
+      predictedTimeBeforeBlock = predictedTime.takeSnapshot().merge(timeBeforeBlock);
       // A failure also fails the events that follow.
-      var _ = sealSentLines();
+      var _ = sealBehind(timeBeforeBlock);
     }
     if (getBlock(sequences[rowCount - 1]) > block) {
       int nextBlockRow =
@@ -89,7 +92,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
       hasOtherFormats = true;
     }
     observeTimes(sequences, batch);
-    long baseTime = maxTimeBeforeBlock;
+    Snapshot baseTime = timeBeforeBlock;
     return producer
         .sendParsedBatch(
             sequences, batch, hasOtherFormats ? predictLateRows(sequences, batch) : null)
@@ -102,16 +105,15 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   /** Seals the allowed lateness behind all lines, once they have their outcomes. */
   public CompletableFuture<Void> sealInput() {
-    maxTime = Math.max(maxTime, maxComparedTime.get());
-    return sealSentLines();
+    eventTime.endInput();
+    comparedTime.endInput();
+    return sealBehind(eventTime.takeSnapshot().merge(comparedTime.takeSnapshot()));
   }
 
-  private CompletableFuture<Void> sealSentLines() {
-    maxTimeBeforeBlock = maxTime;
-    predictedMaxTimeBeforeBlock = Math.max(predictedMaxTime, maxTime);
+  private CompletableFuture<Void> sealBehind(Snapshot time) {
     return maxLatenessMillis == null
         ? CompletableFuture.allOf()
-        : producer.seal(SealMap.subtractLateness(maxTime, maxLatenessMillis));
+        : producer.seal(time.getSealTime(maxLatenessMillis));
   }
 
   private void observeComparedTimes(long[] sequences, Batch batch, SendResult result) {
@@ -119,9 +121,8 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     if (seal != null && seal.isTimed() && findAttempt(sequences[0]) == null) {
       BitSet refusedRows = new BitSet();
       result.refusals().forEach(refusal -> refusedRows.set(refusal.row()));
-      long time =
-          seal.findMaxTime(batch, SealMap.OPEN, input.startMillis(), row -> !refusedRows.get(row));
-      maxComparedTime.accumulateAndGet(time, Math::max);
+      comparedTime.addTimes(
+          seal, batch, row -> !refusedRows.get(row) && findAttempt(sequences[row]) == null);
     }
   }
 
@@ -133,16 +134,14 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   private void observeTimes(long[] sequences, Batch batch) {
     SealSpec seal = producer.getSource().seal();
     if (seal != null && seal.isTimed()) {
-      maxTime =
-          seal.findMaxTime(
-              batch,
-              maxTime,
-              input.startMillis(),
-              row -> {
-                EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
-                return (earlier == null || canAdvanceSeal(earlier))
-                    && isAccepted(seal, earlier, sequences[row], batch, row);
-              });
+      eventTime.addTimes(
+          seal,
+          batch,
+          row -> {
+            EarlierDefinition earlier = producer.findEarlierDefinition(sequences[row]);
+            return (earlier == null || canAdvanceSeal(earlier))
+                && isAccepted(seal, earlier, sequences[row], batch, row);
+          });
     }
   }
 
@@ -167,18 +166,16 @@ public final class RepeatableSender implements RecordSender.BatchSender {
       return null;
     }
     if (seal.isTimed()) {
-      predictedMaxTime =
-          seal.findMaxTime(
-              batch,
-              predictedMaxTime,
-              input.startMillis(),
-              row ->
-                  isAccepted(
-                      seal,
-                      producer.findEarlierDefinition(sequences[row]),
-                      sequences[row],
-                      batch,
-                      row));
+      predictedTime.addTimes(
+          seal,
+          batch,
+          row ->
+              isAccepted(
+                  seal,
+                  producer.findEarlierDefinition(sequences[row]),
+                  sequences[row],
+                  batch,
+                  row));
     }
     BitSet lateRows = new BitSet();
     IdentityHashMap<Attempt, SealMap> marksByAttempt = new IdentityHashMap<>();
@@ -187,19 +184,19 @@ public final class RepeatableSender implements RecordSender.BatchSender {
       if (attempt != null) {
         SealMap marks =
             marksByAttempt.computeIfAbsent(
-                attempt, _ -> computeMarks(seal, attempt, predictedMaxTimeBeforeBlock));
+                attempt, _ -> computeMarks(seal, attempt, predictedTimeBeforeBlock));
         lateRows.set(row, isSealed(seal, marks, batch, row));
       }
     }
     return lateRows;
   }
 
-  /** Returns what {@code attempt} had sealed after lines with the highest time {@code baseTime}. */
-  private static SealMap computeMarks(SealSpec seal, Attempt attempt, long baseTime) {
-    if (attempt.maxLatenessMillis() == null) {
+  /** Returns what {@code attempt} had sealed after lines with the event time {@code baseTime}. */
+  private static SealMap computeMarks(SealSpec seal, Attempt attempt, Snapshot baseTime) {
+    long time = baseTime.getSealTime(attempt);
+    if (time == SealMap.OPEN) {
       return attempt.sealedRegion();
     }
-    long time = SealMap.subtractLateness(baseTime, attempt.maxLatenessMillis());
     return attempt.sealedRegion().union(seal.roundDown(SealMap.ofAllKeys(time)));
   }
 
@@ -225,7 +222,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
     return null;
   }
 
-  private SendResult resolveOutcomes(SendResult result, Batch batch, long baseTime) {
+  private SendResult resolveOutcomes(SendResult result, Batch batch, Snapshot baseTime) {
     List<Refusal> refusals = new ArrayList<>();
     for (Refusal refusal : result.refusals()) {
       Refusal resolved =
@@ -240,7 +237,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   }
 
   /** Returns null if the line was saved, and {@code unknown} if no attempt covers it. */
-  private @Nullable Refusal resolveOutcome(Refusal unknown, Batch batch, long baseTime) {
+  private @Nullable Refusal resolveOutcome(Refusal unknown, Batch batch, Snapshot baseTime) {
     Source source = producer.getSource();
     SealSpec seal = source.seal();
     Attempt attempt = findAttempt(unknown.sequence());

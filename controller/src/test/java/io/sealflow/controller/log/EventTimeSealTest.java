@@ -66,6 +66,30 @@ class EventTimeSealTest {
   }
 
   @Test
+  void outliersInThePastMakeNoSuccessorLate() {
+    for (int index = 0; index < 40; index++) {
+      long time = 5000 + 100 * index + (index % 10 >= 7 ? 300_000 : 0);
+      cluster.await(producer.send(List.of(index, time, 1)));
+      cluster.runFor(200);
+    }
+    cluster.await(producer.send(List.of(0, 9000, 1)));
+    cluster.runFor(60_000);
+    cluster.await(producer.flushAutoSeal());
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(8000));
+  }
+
+  @Test
+  void jumpCountsSoonIfMostEventsFollowIt() {
+    cluster.await(producer.send(List.of(0, 5000, 1)));
+    cluster.runFor(200);
+    for (int index = 1; index <= 99; index++) {
+      producer.send(List.of(index, index % 10 == 0 ? 5000 : 300_000, 1));
+    }
+    cluster.runFor(1000);
+    assertThat(producer.getSealedRegion()).isEqualTo(SealMap.ofAllKeys(299_000));
+  }
+
+  @Test
   void flushAutoSealDoesNotDependOnTheTimer() {
     for (int time = 2000; time <= 20_000; time += 1000) {
       producer.send(List.of(0, time, 1));

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -72,13 +73,12 @@ record ImportScheduler(
     return recordCount > 0;
   }
 
-  /** Returns whether the polls since the last call have passed an offset without a record. */
-  boolean takeOffsetGaps() {
-    boolean hasGap = false;
-    for (PartitionImport target : imports.values()) {
-      hasGap |= target.takeOffsetGap();
-    }
-    return hasGap;
+  /** Returns the offsets without a record that the polls since the last call have passed. */
+  Map<TopicPartition, NavigableMap<Long, Long>> takeOffsetGaps() {
+    Map<TopicPartition, NavigableMap<Long, Long>> gaps = new HashMap<>();
+    imports.forEach((partition, target) -> gaps.put(partition, target.takeOffsetGaps()));
+    gaps.values().removeIf(Map::isEmpty);
+    return gaps;
   }
 
   private static long getRecordBytes(ConsumerRecord<byte[], byte[]> record) {

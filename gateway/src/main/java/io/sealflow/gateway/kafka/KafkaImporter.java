@@ -64,8 +64,9 @@ public final class KafkaImporter {
     if (!kafka.hasTopic(topic)) {
       throw new IllegalArgumentException("the Kafka topic '" + topic + "' does not exist");
     }
-    try (Admin admin = kafka.createAdmin()) {
-      new CompactionCheck(admin, importOptions).checkPolicy(false);
+    try (Admin admin = kafka.createAdmin();
+        var compaction = new CompactionCheck(kafka, admin, importOptions)) {
+      compaction.checkPolicy();
     }
     new TopicCreator(kafka, topic).createLargeRecordTopic(deadLetterTopic);
     String importId =
@@ -73,12 +74,9 @@ public final class KafkaImporter {
     // Imports that share the offsets of one group and topic must fence each other.
     var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
     try (Admin admin = kafka.createAdmin();
+        var compaction = new CompactionCheck(kafka, admin, importOptions);
         var reader = kafka.createConsumer(importId)) {
-      importRecords(
-          new TopicIdentity(kafka, admin, topic),
-          new CompactionCheck(admin, importOptions),
-          reader,
-          writer);
+      importRecords(new TopicIdentity(kafka, admin, topic), compaction, reader, writer);
     } catch (OffsetOutOfRangeException exception) {
       // The subclass LogTruncationException reports a divergence of leader epochs.
       throw new IllegalStateException(
@@ -110,9 +108,7 @@ public final class KafkaImporter {
       if (scheduler.pollRecords()) {
         identity.checkUnchanged();
       }
-      if (scheduler.takeOffsetGaps()) {
-        compaction.checkPolicy(true);
-      }
+      compaction.checkGaps(scheduler.takeOffsetGaps());
       scheduler.sendSlices();
     }
   }

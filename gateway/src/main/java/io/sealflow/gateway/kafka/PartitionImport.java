@@ -2,6 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sealflow.client.ConfirmedEventTime;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.JsonRecordParser;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -48,7 +51,9 @@ final class PartitionImport {
   private List<ConsumerRecord<byte[], byte[]>> records = List.of();
   private long[] offsets = {};
   private int sentCount;
-  private boolean hasOffsetGap;
+
+  /** The offsets without a record that polls have passed: the end of each range by its start. */
+  private NavigableMap<Long, Long> offsetGaps = new TreeMap<>();
 
   /** The position after all polled records. */
   private OffsetAndMetadata end;
@@ -80,6 +85,7 @@ final class PartitionImport {
     jumpTime = OffsetLabel.parse(start).jumpTime();
     if (sealer != null) {
       sealer.restoreJumpTime(jumpTime);
+      sealer.setWriteTimes(this::getWriteTime);
     }
     this.deadLetterTopic = deadLetterTopic;
     this.deadLetters = deadLetters;
@@ -98,20 +104,36 @@ final class PartitionImport {
       List<ConsumerRecord<byte[], byte[]>> polled, @Nullable OffsetAndMetadata nextPosition) {
     position = end;
     end = nextPosition == null ? end : nextPosition;
-    hasOffsetGap |= end.offset() - position.offset() > polled.size();
     records = polled;
     offsets = polled.stream().mapToLong(ConsumerRecord::offset).toArray();
     sentCount = 0;
+    long expectedOffset = position.offset();
+    for (long offset : offsets) {
+      addOffsetGap(expectedOffset, offset);
+      expectedOffset = offset + 1;
+    }
+    addOffsetGap(expectedOffset, end.offset());
   }
 
-  /** Returns whether the polls since the last call have passed an offset without a record. */
-  boolean takeOffsetGap() {
-    boolean result = hasOffsetGap;
-    hasOffsetGap = false;
-    return result;
+  private void addOffsetGap(long startOffset, long endOffset) {
+    if (startOffset < endOffset) {
+      offsetGaps.put(startOffset, endOffset);
+    }
   }
 
-  /** Seals behind the last record if the partition has been idle for the sealer's timeout. */
+  /** Returns the {@link #offsetGaps} since the last call. */
+  NavigableMap<Long, Long> takeOffsetGaps() {
+    NavigableMap<Long, Long> gaps = offsetGaps;
+    offsetGaps = new TreeMap<>();
+    return gaps;
+  }
+
+  private long getWriteTime(long offset) {
+    long timestamp = records.get(Arrays.binarySearch(offsets, offset)).timestamp();
+    return timestamp < 0 ? ConfirmedEventTime.NO_WRITE_TIME : timestamp;
+  }
+
+  /** Seals behind a jump whose timeout has passed, if the partition is at its end. */
   void sealIfIdle(LongSupplier endOffset) {
     if (sealer != null
         && needsRecords()

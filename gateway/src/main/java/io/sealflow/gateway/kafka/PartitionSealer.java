@@ -9,16 +9,15 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** Sends the batches of one partition, and seals behind their {@link ConfirmedEventTime}. */
 final class PartitionSealer implements RecordSender.BatchSender {
-  /**
-   * A jump in a partition's last record counts after this long without a successor. Otherwise a
-   * feed that ends with such a record would leave its windows open.
-   */
-  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+  /** A partition's first time counts with one successor. */
+  private static final int MIN_FIRST_VOTE_COUNT = 2;
 
   private final Producer producer;
   private final SealSpec seal;
@@ -28,7 +27,7 @@ final class PartitionSealer implements RecordSender.BatchSender {
   /** Completes when {@link #eventTime} has the times of all sent batches. */
   private CompletableFuture<Void> tracking = CompletableFuture.allOf();
 
-  private long lastSendMillis;
+  private LongUnaryOperator writeTimes = _ -> ConfirmedEventTime.NO_WRITE_TIME;
 
   PartitionSealer(Producer producer, Duration maxLateness, InstantSource clock) {
     SealSpec sourceSeal = producer.getSource().seal();
@@ -40,19 +39,30 @@ final class PartitionSealer implements RecordSender.BatchSender {
     this.producer = producer;
     this.clock = clock;
     seal = sourceSeal;
-    eventTime = new ConfirmedEventTime(maxLateness);
+    eventTime =
+        new ConfirmedEventTime(
+            maxLateness, producer.getSealedRegion().getMinTime(), MIN_FIRST_VOTE_COUNT);
+  }
+
+  /** Sets the function from the offset of a record in the next batches to its Kafka timestamp. */
+  void setWriteTimes(LongUnaryOperator writeTimes) {
+    this.writeTimes = writeTimes;
   }
 
   @Override
   public CompletableFuture<SendResult> sendBatch(long[] sequences, Batch batch) {
     CompletableFuture<SendResult> result = producer.sendParsedBatch(sequences, batch);
+    long[] batchWriteTimes = Arrays.stream(sequences).map(writeTimes).toArray();
     tracking =
         tracking.thenAcceptBoth(
             result,
             (_, outcome) ->
                 eventTime.addSavedTimes(
-                    batch.getColumn(seal.timeField()), batch.rowCount(), outcome, clock.millis()));
-    lastSendMillis = clock.millis();
+                    batch.getColumn(seal.timeField()),
+                    batch.rowCount(),
+                    outcome.refusals(),
+                    row -> batchWriteTimes[row],
+                    clock.millis()));
     return result;
   }
 
@@ -67,24 +77,16 @@ final class PartitionSealer implements RecordSender.BatchSender {
 
   /** Continues the unconfirmed jump of an earlier process, whose timeout starts anew. */
   void restoreJumpTime(long time) {
-    eventTime.restoreJumpTime(time);
-    lastSendMillis = clock.millis();
+    eventTime.restoreJumpTime(time, clock.millis());
   }
 
   /** Returns whether the timeout has confirmed a jump, so that the partition must seal again. */
   boolean confirmIdleJump(BooleanSupplier isAtEnd) {
-    boolean isConfirmed =
-        eventTime.hasUnconfirmedJump()
-            && clock.millis() - lastSendMillis >= IDLE_TIMEOUT.toMillis()
-            && isAtEnd.getAsBoolean();
-    if (isConfirmed) {
-      eventTime.confirmJump(clock.millis());
-    }
-    return isConfirmed;
+    return eventTime.endExpiredVotes(clock.millis(), isAtEnd);
   }
 
   private CompletableFuture<Void> advanceSeal() {
-    long time = eventTime.getSealTime(clock.millis());
+    long time = eventTime.computeSealTime(clock.millis());
     boolean isAdvance =
         time != SealMap.OPEN
             && seal.roundDown(SealMap.ofAllKeys(time)).getMinTime()

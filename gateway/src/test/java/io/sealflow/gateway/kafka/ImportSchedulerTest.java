@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.client.ConfirmedEventTime;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.seal.SealMap;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,6 +28,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,13 +73,57 @@ class ImportSchedulerTest {
     assertThat(sealedSeconds).endsWith(6L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 50})
+  void adjacentOutliersAdvanceNoSealPastTheirSuccessors(int outlierCount) throws Exception {
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(done, done)));
+    importEvent(scheduler, 0);
+    importEvent(scheduler, 1);
+    for (int index = 0; index < outlierCount; index++) {
+      // These times are current, as if a source had replaced missing ones with its clock.
+      importEvent(scheduler, clockSeconds - 1);
+    }
+    for (long seconds = 2; seconds < 12; seconds++) {
+      importEvent(scheduler, seconds);
+    }
+    clockSeconds += 1000;
+    reader.updateEndOffsets(Map.of(LAGGING, nextOffset));
+    completeRound(scheduler);
+    assertThat(sealedSeconds).endsWith(6L);
+  }
+
+  @Test
+  void timeAfterItsRecordWasWrittenDoesNotCountAfterAPause() throws Exception {
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(done, done)));
+    for (long seconds : new long[] {0, 1, 300}) {
+      reader.addRecord(
+          new ConsumerRecord<>(
+              LAGGING.topic(),
+              LAGGING.partition(),
+              nextOffset,
+              START_MILLIS + 1000 * nextOffset++,
+              TimestampType.CREATE_TIME,
+              -1,
+              -1,
+              null,
+              formatEvent(seconds).getBytes(UTF_8),
+              new RecordHeaders(),
+              Optional.empty()));
+      completeRound(scheduler);
+    }
+    clockSeconds += 1000;
+    reader.updateEndOffsets(Map.of(LAGGING, nextOffset));
+    completeRound(scheduler);
+    assertThat(sealedSeconds).containsExactly(-4L);
+  }
+
   @Test
   void jumpCountsWithItsSuccessorOrAfterTheIdleTimeout() throws Exception {
     PartitionImport target = createImport(done, done);
     ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
     importEvent(scheduler, 100);
     importEvent(scheduler, 200);
-    clockSeconds += PartitionSealer.IDLE_TIMEOUT.toSeconds();
+    clockSeconds += ConfirmedEventTime.VOTE_TIMEOUT.toSeconds();
     reader.updateEndOffsets(Map.of(LAGGING, 3L));
     completeRound(scheduler);
     assertThat(sealedSeconds).containsExactly(95L);
@@ -98,7 +146,7 @@ class ImportSchedulerTest {
     completeRound(restarted);
     assertThat(sealedSeconds).isEmpty();
 
-    clockSeconds += PartitionSealer.IDLE_TIMEOUT.toSeconds();
+    clockSeconds += ConfirmedEventTime.VOTE_TIMEOUT.toSeconds();
     completeRound(restarted);
 
     assertThat(sealedSeconds).containsExactly(195L);

@@ -131,9 +131,17 @@ public record ProducerInputs(
    *
    * @param sealedRegion the producer's marks at {@code firstSequence}
    * @param maxLatenessMillis null if the session sealed nothing while it sent
+   * @param ignoresOutliers false if the session sealed behind the highest time of all lines
    */
   public record Attempt(
-      long firstSequence, SealMap sealedRegion, @Nullable Long maxLatenessMillis) {}
+      long firstSequence,
+      SealMap sealedRegion,
+      @Nullable Long maxLatenessMillis,
+      @SinceRevision(4) boolean ignoresOutliers) {
+    public Attempt(long firstSequence, SealMap sealedRegion, @Nullable Long maxLatenessMillis) {
+      this(firstSequence, sealedRegion, maxLatenessMillis, true);
+    }
+  }
 
   /** Returns the record of {@code producer}, which is empty if none is stored. */
   public static ProducerInputs getRecord(ClusterMetadata metadata, int source, String producer) {

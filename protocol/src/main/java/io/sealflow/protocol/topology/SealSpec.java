@@ -1,12 +1,9 @@
 package io.sealflow.protocol.topology;
 
-import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,22 +46,5 @@ public record SealSpec(
 
   public boolean isTimed() {
     return timeField != UNTIMED;
-  }
-
-  /**
-   * Returns the highest of {@code maxTime} and the event times in {@code batch}. Ignores times
-   * after {@code nowMillis}, so that one wrong timestamp closes no window, and rows that are not
-   * saved.
-   */
-  public long findMaxTime(Batch batch, long maxTime, long nowMillis, IntPredicate isSaved) {
-    Column times = batch.getColumn(timeField);
-    long result = maxTime;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      long time = times.getMillis(row);
-      if (time > result && time <= nowMillis && !times.isNull(row) && isSaved.test(row)) {
-        result = time;
-      }
-    }
-    return result;
   }
 }

@@ -1,0 +1,114 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.seal.SealMap;
+import java.util.Arrays;
+
+/**
+ * The highest event time of a producer, apart from outliers. A time that exceeds it by more than
+ * the lateness is a jump, and starts a vote of the events from there on. The jump is dropped once
+ * as many of them are no jumps. Otherwise their median counts when the vote ends. The result
+ * depends only on the calls, and stored attempts of {@code produce} depend on it. Not thread-safe.
+ */
+public final class OutlierFilter {
+  /** A vote ends with this many events, so fewer than half as many outliers never count. */
+  public static final int MAX_VOTE_COUNT = 4096;
+
+  private final long latenessMillis;
+  private long confirmedTime = SealMap.OPEN;
+  private long[] times = new long[2];
+  private long[] arrivalMillis = new long[2];
+  private int voteCount;
+  private int jumpCount;
+
+  public OutlierFilter(long latenessMillis) {
+    this.latenessMillis = latenessMillis;
+  }
+
+  /** Returns the highest time that counts, or {@link SealMap#OPEN}. */
+  public long getConfirmedTime() {
+    return confirmedTime;
+  }
+
+  /** {@code nowMillis} affects only {@link #getVoteStartMillis}. */
+  public void addTime(long time, long nowMillis) {
+    addVote(time, nowMillis);
+    if (voteCount == MAX_VOTE_COUNT) {
+      confirmTime(findMedianTime());
+    }
+  }
+
+  /** Returns false if {@link #addTime} would change nothing. */
+  public boolean isAffectedBy(long time) {
+    return time > confirmedTime || voteCount > 0;
+  }
+
+  /** Ends the votes of an input that has no further events. */
+  public void endAllVotes() {
+    long previousTime;
+    do {
+      previousTime = confirmedTime;
+      endVote();
+    } while (confirmedTime > previousTime);
+  }
+
+  /** Counts the median, but no time after the last event, whose successors may be near it. */
+  void endVote() {
+    if (voteCount > 0) {
+      confirmTime(Math.min(findMedianTime(), times[voteCount - 1]));
+    }
+  }
+
+  /** Counts {@code time} without a vote. The jumps that remain beyond it start another one. */
+  void confirmTime(long time) {
+    confirmedTime = Math.max(confirmedTime, time);
+    int previousCount = voteCount;
+    voteCount = 0;
+    jumpCount = 0;
+    for (int index = 0; index < previousCount; index++) {
+      addVote(times[index], arrivalMillis[index]);
+    }
+  }
+
+  boolean isJump(long time) {
+    return SealMap.subtractLateness(time, latenessMillis) > confirmedTime;
+  }
+
+  int getVoteCount() {
+    return voteCount;
+  }
+
+  /** Requires a vote in progress. */
+  long getVoteStartMillis() {
+    return arrivalMillis[0];
+  }
+
+  /** Returns the time of the last event if that is a jump, and otherwise {@link SealMap#OPEN}. */
+  long getJumpTime() {
+    return voteCount > 0 && isJump(times[voteCount - 1]) ? times[voteCount - 1] : SealMap.OPEN;
+  }
+
+  private void addVote(long time, long nowMillis) {
+    if (isJump(time)) {
+      jumpCount++;
+    } else {
+      confirmedTime = Math.max(confirmedTime, time);
+    }
+    if (2 * jumpCount <= voteCount + 1) {
+      voteCount = 0;
+      jumpCount = 0;
+      return;
+    }
+    if (voteCount == times.length) {
+      times = Arrays.copyOf(times, 2 * voteCount);
+      arrivalMillis = Arrays.copyOf(arrivalMillis, 2 * voteCount);
+    }
+    times[voteCount] = time;
+    arrivalMillis[voteCount++] = nowMillis;
+  }
+
+  private long findMedianTime() {
+    long[] sorted = Arrays.copyOf(times, voteCount);
+    Arrays.sort(sorted);
+    return sorted[(voteCount - 1) / 2];
+  }
+}
