@@ -37,8 +37,17 @@ public abstract class FallibleComponent implements Component {
     void checkCallback(Call call, long token, int release);
   }
 
-  /** A callback as a row of {@code errors} names it: by its record's token, or its timer's key. */
-  record Call(String component, boolean isTimer, long value) {}
+  /**
+   * A callback. A row of {@code errors} names it by {@code value}: its record's token, or its
+   * timer's key.
+   *
+   * @param timerMillis the time of a timer, which that row omits; otherwise 0
+   */
+  record Call(String component, boolean isTimer, long value, long timerMillis) {
+    Call withoutTime() {
+      return new Call(component, isTimer, value, 0);
+    }
+  }
 
   static final ThreadLocal<Hook> HOOK = new ThreadLocal<>();
 
@@ -80,7 +89,7 @@ public abstract class FallibleComponent implements Component {
   public void onRecord(Row row, State state) {
     long token = row.getLong(Objects.requireNonNull(tokens.get(row.getInput())));
     boolean isQuery = row.getInput().getName().equals("queries");
-    HOOK.get().checkCallback(new Call(style, false, token), token, release);
+    HOOK.get().checkCallback(new Call(style, false, token, 0), token, release);
     switch (isQuery ? "query" : style) {
       case "stateless" -> emitValue(token, release);
       case "query" -> emitValue(token + state.getLong(digest), release);
@@ -100,7 +109,9 @@ public abstract class FallibleComponent implements Component {
   public void onTimer(long timeMillis, State state) {
     HOOK.get()
         .checkCallback(
-            new Call(style, true, state.getLong(lastKey)), state.getLong(lastToken), release);
+            new Call(style, true, state.getLong(lastKey), timeMillis),
+            state.getLong(lastToken),
+            release);
     emitValue(updateDigest(state, 31, timeMillis), 0);
   }
 

@@ -8,6 +8,7 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import io.sealflow.testkit.simulation.FallibleComponent.Call;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ final class PoisonScenario {
   private static final Pattern SKIP_COMMAND = Pattern.compile("skip-record (\\w+)");
   private static final Pattern TOKEN = Pattern.compile("\"token\":(-?\\d+)");
   private static final Pattern KEY = Pattern.compile("\"key\":(-?\\d+)");
+  private static final Pattern TIMER = Pattern.compile("the timer at (\\S+)");
   private static final Pattern COMPONENT = Pattern.compile("component '(\\w+)'");
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FAILING_CALL_COUNT = 6;
@@ -60,6 +62,10 @@ final class PoisonScenario {
   private final Map<Subject, Integer> permanentFailures = new HashMap<>();
 
   private final Set<Subject> transientFailures = new HashSet<>();
+
+  /** An earlier failed timer of the same key may have been left to a corrected jar. */
+  private final Set<Call> skippedTimers = new HashSet<>();
+
   private SimulatedPipeline.Variant variant;
   private boolean isInjecting;
   private boolean hasRaisedLimit;
@@ -81,6 +87,7 @@ final class PoisonScenario {
   /** Returns the count of each injected fault, or throws if a promise is broken. */
   Map<Fault, Long> runScenario() {
     FallibleComponent.HOOK.set(this::injectFailure);
+    addDecisionListener(this::recordSkippedTimer);
     run.startPipeline();
     isInjecting = true;
     scheduleRound();
@@ -126,6 +133,16 @@ final class PoisonScenario {
                 .forEach(shard -> listener.accept(shard.decisions().getLast())));
   }
 
+  private void recordSkippedTimer(PoisonDecisions.Decision decision) {
+    String description = decision.record().description();
+    Optional<String> time = findGroup(TIMER, description);
+    if (decision.correction() == null && time.isPresent()) {
+      long key = Long.parseLong(findGroup(KEY, description).orElseThrow());
+      long timerMillis = Instant.parse(time.get()).toEpochMilli();
+      skippedTimers.add(new Call(decision.record().component(), true, key, timerMillis));
+    }
+  }
+
   private void injectFailure(Call call, long token, int release) {
     Subject subject = new Subject(call, token);
     if (seenSubjects.add(subject)
@@ -155,7 +172,8 @@ final class PoisonScenario {
     return (call, token, _) -> {
       Subject subject = new Subject(call, token);
       if ((permanentFailures.containsKey(subject) || transientFailures.contains(subject))
-          && skipped.remove(call)) {
+          && (!call.isTimer() || skippedTimers.contains(call))
+          && skipped.remove(call.withoutTime())) {
         throw new IllegalStateException("skipped");
       }
     };
@@ -166,7 +184,8 @@ final class PoisonScenario {
     return new Call(
         component,
         token.isEmpty(),
-        Long.parseLong(token.or(() -> findGroup(KEY, text)).orElseThrow()));
+        Long.parseLong(token.or(() -> findGroup(KEY, text)).orElseThrow()),
+        0);
   }
 
   private static Optional<String> findGroup(Pattern pattern, String text) {
