@@ -19,12 +19,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves {@code /health} and {@code /metrics} on a node's HTTP port, always with mutual TLS. */
+/** Serves health and metrics on a node's HTTP port. Only the two probes need no certificate. */
 final class NodeHttpServer {
   private record Response(int status, String text) {}
 
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
   private static final String HEALTH_PATH = "/health";
+  private static final String LIVENESS_PATH = "/health/live";
+  private static final String READINESS_PATH = "/health/ready";
   private static final String METRICS_PATH = "/metrics";
 
   private final Executor loop;
@@ -64,12 +66,25 @@ final class NodeHttpServer {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     String path = exchange.getUri().getPath();
+    if (isProbe(exchange, path)) {
+      int status =
+          queryLoop(() -> path.equals(LIVENESS_PATH) ? new Response(200, "") : getHealth()).status;
+      exchange.sendText(status, "text/plain", "");
+      return;
+    }
+    // Without a certificate this throws, which closes the connection before a body is read.
+    var _ = exchange.getSslSession().getPeerCertificates();
     if (gateway != null && !path.startsWith(HEALTH_PATH) && !path.startsWith(METRICS_PATH)) {
       gateway.handleExchange(exchange);
     } else {
       Response response = createResponse(exchange, path);
       exchange.sendText(response.status, "text/plain; version=0.0.4; charset=utf-8", response.text);
     }
+  }
+
+  private static boolean isProbe(HttpExchange exchange, String path) {
+    return (path.equals(LIVENESS_PATH) || path.equals(READINESS_PATH))
+        && (exchange.getMethod().equals("GET") || exchange.getMethod().equals("HEAD"));
   }
 
   private Response createResponse(HttpExchange exchange, String path) throws IOException {
@@ -80,7 +95,7 @@ final class NodeHttpServer {
       return new Response(403, refusal + "\n");
     } else if (!isMetrics && !path.startsWith(HEALTH_PATH)) {
       return new Response(404, "this node is no gateway\n");
-    } else if (isMetrics && !principal.hasRole(Principal.Role.CONSUMER)) {
+    } else if (isMetrics && !principal.canReadStatus()) {
       return new Response(403, principal + " may not read " + METRICS_PATH + "\n");
     } else if (!exchange.getMethod().equals("GET")) {
       return new Response(405, path + " accepts only GET\n");

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeHttpServerTest {
   @TempDir Path directory;
@@ -91,7 +93,38 @@ class NodeHttpServerTest {
   }
 
   @Test
-  void refusesAClientWithoutACertificate() throws Exception {
+  void refusesMetricsToAConsumerThatIsLimitedToSinks() throws Exception {
+    Path file = directory.resolve("reader.pem");
+    Principal reader = new Principal(Principal.Role.CONSUMER, "reader", List.of("a.b", "ü +"));
+    CertificateAuthority.issueCredential(cluster, reader, file);
+
+    assertThat(Credential.read(file).getPrincipal()).isEqualTo(reader);
+    assertThat(sendGet(Credential.read(file).createJdkContext(), "/metrics").statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void probesNeedNoCertificateAndHaveNoBody() throws Exception {
+    SSLContext context = createAnonymousContext();
+    assertThat(sendGet(context, "/health/live").statusCode()).isEqualTo(200);
+    HttpResponse<String> unready = sendGet(context, "/health/ready");
+    assertThat(unready.statusCode()).isEqualTo(503);
+    assertThat(unready.body()).isEmpty();
+
+    isReady.set(true);
+    assertThat(sendGet(context, "/health/ready").statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/health", "/metrics", "/", "/health/live/../../metrics", "/health/lived"})
+  void refusesAClientWithoutACertificate(String path) throws Exception {
+    SSLContext context = createAnonymousContext();
+
+    assertThatThrownBy(() -> sendGet(context, path)).isInstanceOf(IOException.class);
+  }
+
+  private SSLContext createAnonymousContext() throws Exception {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     authorities.load(null, null);
     try (InputStream input = Files.newInputStream(cluster.getCredentialFile("ca"))) {
@@ -102,8 +135,7 @@ class NodeHttpServerTest {
     trust.init(authorities);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, trust.getTrustManagers(), null);
-
-    assertThatThrownBy(() -> sendGet(context, "/health")).isInstanceOf(IOException.class);
+    return context;
   }
 
   private SSLContext createContext(Principal.Role role) {

@@ -15,6 +15,7 @@ import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
@@ -192,8 +193,11 @@ public final class Credential {
                   .collect(Collectors.toMap(Rdn::getType, rdn -> rdn.getValue().toString()));
       return new Principal(
           Principal.Role.valueOf(attributes.getOrDefault("OU", "").toUpperCase(Locale.ROOT)),
-          attributes.getOrDefault("CN", ""));
-    } catch (InvalidNameException | IllegalArgumentException exception) {
+          attributes.getOrDefault("CN", ""),
+          CredentialPolicy.findSinks(certificate));
+    } catch (InvalidNameException
+        | CertificateParsingException
+        | IllegalArgumentException exception) {
       throw new IllegalArgumentException("the subject '" + subject + "' names no role", exception);
     }
   }

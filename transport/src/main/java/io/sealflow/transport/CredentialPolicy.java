@@ -2,6 +2,8 @@ package io.sealflow.transport;
 
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -29,6 +31,9 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
    */
   public static final String REVOCATION_URI_PREFIX = "urn:sealflow:after-revocation:";
 
+  /** Prefixes, in an alternative name, a URL-encoded sink to which a consumer is limited. */
+  public static final String SINK_URI_PREFIX = "urn:sealflow:sink:";
+
   public static CredentialPolicy of(Credential local, Revocations revocations) {
     return new CredentialPolicy(local.getAuthorities(), revocations);
   }
@@ -44,6 +49,12 @@ public record CredentialPolicy(List<X509Certificate> authorities, Revocations re
     Set<String> serialNumbers = new TreeSet<>(Set.of(formatSerialNumber(certificate)));
     serialNumbers.addAll(findUriSuffixes(certificate, PREDECESSOR_URI_PREFIX));
     return serialNumbers;
+  }
+
+  static List<String> findSinks(X509Certificate certificate) throws CertificateParsingException {
+    return findUriSuffixes(certificate, SINK_URI_PREFIX).stream()
+        .map(sink -> URLDecoder.decode(sink, StandardCharsets.UTF_8))
+        .toList();
   }
 
   private static List<String> findUriSuffixes(X509Certificate certificate, String prefix)

@@ -35,7 +35,7 @@ final class KnownRevocations {
     return new Revocations(
         local.serialNumbers(),
         local.holders().stream()
-            .filter(holder -> holder.principal().role() == Principal.Role.NODE)
+            .filter(holder -> holder.role() == Principal.Role.NODE)
             .collect(Collectors.toSet()),
         local.authorities());
   }

@@ -19,13 +19,13 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
+import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes calls, passes each to its handler once, and repeats the answer to a retry. */
@@ -113,11 +113,13 @@ final class CallDispatcher {
   private void dispatchRequest(Message request, ActiveCall call) {
     String name = request.getClass().getSimpleName();
     Principal principal = call.key.principal();
-    if (Stream.of(MessageCodec.getType(request.getClass()).senders())
-        .noneMatch(principal::hasRole)) {
+    MessageType type = MessageCodec.getType(request.getClass());
+    if (!principal.canSend(type.senders(), type.allowsSinkReaders())) {
       throw new ControlException(
           ControlException.Code.PERMISSION_DENIED,
-          "the role %s may not call %s".formatted(principal.role(), name));
+          principal.isLimitedToSinks()
+              ? principal + " is limited to sinks, and may not call " + name
+              : "the role %s may not call %s".formatted(principal.role(), name));
     }
     BiConsumer<Message, ActiveCall> handler = handlers.get(request.getClass());
     if (handler == null) {

@@ -88,9 +88,17 @@ final class Request {
     }
   }
 
-  void requireConsumerRole() {
-    if (!principal.hasRole(Principal.Role.CONSUMER)) {
-      throw new HttpFailure(403, "PERMISSION_DENIED", principal + " lacks the role consumer");
+  void authorizeSink(String sink) {
+    if (!principal.canReadSink(sink)) {
+      throw new HttpFailure(
+          403, "PERMISSION_DENIED", principal + " may not read the sink '" + sink + "'");
+    }
+  }
+
+  void authorizeStatus() {
+    if (!principal.canReadStatus()) {
+      throw new HttpFailure(
+          403, "PERMISSION_DENIED", principal + " may not read the cluster's status");
     }
   }
 

@@ -51,7 +51,7 @@ final class SinkEndpoints {
   void readRecords(Request request, String sink) throws IOException, InterruptedException {
     long limit = request.getNumber("limit", DEFAULT_LIMIT, MAX_LIMIT);
     Duration wait = Duration.ofMillis(request.getNumber("wait_ms", 0, MAX_WAIT_MILLIS));
-    request.requireConsumerRole();
+    request.authorizeSink(sink);
     ConsumerOptions options =
         resolveStart(request, createOptions(request, sink, request.getParameter("subscription")));
     // Time in the queue counts, so that the waits of abandoned reads do not add up.
@@ -201,7 +201,7 @@ final class SinkEndpoints {
   }
 
   void deleteSubscription(Request request, String sink, String name) throws IOException {
-    request.requireConsumerRole();
+    request.authorizeSink(sink);
     subscriptions.deleteSubscription(request, sink, name);
     request.sendJson(200, Map.of());
   }
@@ -214,7 +214,7 @@ final class SinkEndpoints {
   }
 
   private SinkConsumer openConsumer(Request request, String sink, @Nullable String subscription) {
-    request.requireConsumerRole();
+    request.authorizeSink(sink);
     return subscriptions.openConsumer(request, createOptions(request, sink, subscription));
   }
 

@@ -38,19 +38,19 @@ final class StatusEndpoints {
 
   /** The page is static, so it loads in every state of the cluster. */
   void sendPage(Request request) throws IOException {
-    request.requireConsumerRole();
+    request.authorizeStatus();
     String page = readResource("status.html").replace("/*SCRIPT*/", readResource("status.js"));
     request.sendBytes(200, HTML, page.getBytes(UTF_8));
   }
 
   void sendReport(Request request) throws IOException {
-    request.requireConsumerRole();
+    request.authorizeStatus();
     Report report = new Report(getAnalysis(admin.getStatus().join().requireDeployment()), Map.of());
     request.sendBytes(200, HTML, HtmlReport.render(report).getBytes(UTF_8));
   }
 
   void sendStatus(Request request) throws IOException {
-    request.requireConsumerRole();
+    request.authorizeStatus();
     ClusterHealth health = healthCheck.queryHealth();
     ClusterStatus status = health.status();
     Deployment deployment = status == null ? null : status.deployment();

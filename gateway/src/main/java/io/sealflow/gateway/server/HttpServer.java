@@ -41,7 +41,10 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup group;
   private final Channel listener;
 
-  /** Starts listening. With {@code tls}, clients need TLS 1.3 and a certificate. */
+  /**
+   * Starts listening. With {@code tls}, clients need TLS 1.3. A certificate is verified, but only
+   * {@code handler} can require one.
+   */
   public HttpServer(InetSocketAddress address, @Nullable SSLContext tls, Handler handler)
       throws IOException {
     int threadCount = Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
@@ -83,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
     if (engine != null) {
       engine.setUseClientMode(false);
       engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-      engine.setNeedClientAuth(true);
+      engine.setWantClientAuth(true);
       // The signatures of a handshake would delay the other connections of an I/O thread.
       SslHandler encryption = new SslHandler(engine, Thread::startVirtualThread);
       // The timeout of the first request covers the handshake.

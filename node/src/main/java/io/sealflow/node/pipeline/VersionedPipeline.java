@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -33,10 +34,10 @@ final class VersionedPipeline implements CompiledPipeline {
   }
 
   @Override
-  public boolean isSinkOutput(int output) {
+  public boolean isSinkOutput(int output, Principal reader) {
     return versions.versions().stream()
         .flatMap(any -> any.sinks().stream())
-        .anyMatch(sink -> sink.outputs().contains(output));
+        .anyMatch(sink -> sink.outputs().contains(output) && reader.canReadSink(sink.name()));
   }
 
   @Override

@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -266,7 +268,9 @@ public final class CertificateAuthority {
           addPurposes(builder, isNode);
           addAlternativeNames(
               builder,
-              isNode ? listNodeNames(cluster) : Stream.of(),
+              isNode
+                  ? listNodeNames(cluster)
+                  : principal.sinks().stream().map(CertificateAuthority::createSinkName),
               readSerialNumbers(outputFile),
               revocationMillis);
           X509CertificateHolder certificate = issueCertificate(builder, issuer);
@@ -490,6 +494,12 @@ public final class CertificateAuthority {
     if (names.length > 0) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
+  }
+
+  private static GeneralName createSinkName(String sink) {
+    return new GeneralName(
+        GeneralName.uniformResourceIdentifier,
+        CredentialPolicy.SINK_URI_PREFIX + URLEncoder.encode(sink, StandardCharsets.UTF_8));
   }
 
   private static GeneralName createHostName(String host) {

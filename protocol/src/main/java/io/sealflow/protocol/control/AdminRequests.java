@@ -46,7 +46,7 @@ public final class AdminRequests implements MessageCatalog {
   }
 
   /** Returns the state of the cluster after a commit, which a deposed leader cannot make. */
-  @MessageType(id = 219, senders = Role.CONSUMER)
+  @MessageType(id = 219, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetConfirmedStatus() implements ControlRequest<ClusterStatus> {
     @Override
     public Class<ClusterStatus> getReplyType() {
@@ -55,7 +55,7 @@ public final class AdminRequests implements MessageCatalog {
   }
 
   /** Returns the state of the cluster. */
-  @MessageType(id = 233, senders = Role.CONSUMER)
+  @MessageType(id = 233, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetClusterStatus() implements ControlRequest<ClusterStatus> {
     @Override
     public Class<ClusterStatus> getReplyType() {
@@ -165,7 +165,7 @@ public final class AdminRequests implements MessageCatalog {
   }
 
   /** Asks any node directly, not through a call, for its {@link NodeStatus}. */
-  @MessageType(id = 238, senders = Role.CONSUMER)
+  @MessageType(id = 238, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetNodeStatus(long queryId) implements Message {}
 
   /**

@@ -19,7 +19,7 @@ public final class SubscriptionRequests implements MessageCatalog {
    * @param expectedToken unless it is null or the current {@link LastDeletion#token}, a creation
    *     fails with UNAVAILABLE
    */
-  @MessageType(id = 211, senders = Role.CONSUMER)
+  @MessageType(id = 211, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetSubscription(
       String sink, String name, boolean create, @Nullable Long expectedToken)
       implements ControlRequest<SinkSubscription> {
@@ -38,7 +38,7 @@ public final class SubscriptionRequests implements MessageCatalog {
    * the same committer; returns the stored one. Fails with INVALID_REQUEST if the cluster lacks the
    * {@code history} of its cursor.
    */
-  @MessageType(id = 212, senders = Role.CONSUMER)
+  @MessageType(id = 212, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record CommitSubscription(
       SinkSubscription subscription, SinkSubscription.CommitId predecessor, HistoryPosition history)
       implements ControlRequest<SinkSubscription> {
@@ -49,7 +49,7 @@ public final class SubscriptionRequests implements MessageCatalog {
   }
 
   /** Asks when a subscription's deletion was last requested. */
-  @MessageType(id = 217, senders = Role.CONSUMER)
+  @MessageType(id = 217, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetLastDeletion(String sink, String name) implements ControlRequest<LastDeletion> {
     @Override
     public Class<LastDeletion> getReplyType() {
@@ -71,7 +71,7 @@ public final class SubscriptionRequests implements MessageCatalog {
    * @param expectedToken unless it is null or the current {@link LastDeletion#token}, the call
    *     fails with UNAVAILABLE
    */
-  @MessageType(id = 213, senders = Role.CONSUMER)
+  @MessageType(id = 213, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record DeleteSubscription(String sink, String name, @Nullable Long expectedToken)
       implements ControlRequest<Done> {
     @Override
@@ -98,7 +98,7 @@ public final class SubscriptionRequests implements MessageCatalog {
    * Asks whether the cluster's history contains {@code position}. It contains {@link
    * HistoryPosition#UNKNOWN} after {@link AcceptReleasedCursors}.
    */
-  @MessageType(id = 214, senders = Role.CONSUMER)
+  @MessageType(id = 214, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record CheckHistory(HistoryPosition position) implements ControlRequest<HistoryCheck> {
     @Override
     public Class<HistoryCheck> getReplyType() {

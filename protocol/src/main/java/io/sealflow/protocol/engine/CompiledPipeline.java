@@ -3,6 +3,7 @@ package io.sealflow.protocol.engine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import java.util.Map;
 
@@ -31,9 +32,13 @@ public interface CompiledPipeline {
     return this;
   }
 
-  /** Returns whether {@code output} belongs to a sink of this or of an earlier version. */
-  default boolean isSinkOutput(int output) {
-    return getTopology().sinks().stream().anyMatch(sink -> sink.outputs().contains(output));
+  /**
+   * Returns whether {@code output} belongs, in this or an earlier version, to a sink that {@code
+   * reader} may read.
+   */
+  default boolean isSinkOutput(int output, Principal reader) {
+    return getTopology().sinks().stream()
+        .anyMatch(sink -> sink.outputs().contains(output) && reader.canReadSink(sink.name()));
   }
 
   /** Returns this plan with the custom classes of {@code jars}, which must read the same fields. */

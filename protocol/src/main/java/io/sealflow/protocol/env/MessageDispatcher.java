@@ -9,7 +9,8 @@ import java.util.function.BiConsumer;
 
 /** The handlers of a {@link Network}, behind the check of each message type's sender roles. */
 public final class MessageDispatcher {
-  private record Route(Principal.Role[] senderRoles, BiConsumer<Peer, Message> handler) {}
+  private record Route(
+      Principal.Role[] senderRoles, boolean allowsSinkReaders, BiConsumer<Peer, Message> handler) {}
 
   private final Map<Class<?>, Route> routes = new HashMap<>();
 
@@ -18,6 +19,7 @@ public final class MessageDispatcher {
     Route route =
         new Route(
             MessageCodec.getType(type).senders(),
+            MessageCodec.getType(type).allowsSinkReaders(),
             (peer, message) -> handler.accept(peer, type.cast(message)));
     if (routes.putIfAbsent(type, route) != null) {
       throw new IllegalStateException(type.getName() + " already has a handler");
@@ -30,12 +32,10 @@ public final class MessageDispatcher {
     if (route == null) {
       return true;
     }
-    for (Principal.Role role : route.senderRoles()) {
-      if (sender.getPrincipal().hasRole(role)) {
-        route.handler().accept(sender, message);
-        return true;
-      }
+    if (!sender.getPrincipal().canSend(route.senderRoles, route.allowsSinkReaders)) {
+      return false;
     }
-    return false;
+    route.handler().accept(sender, message);
+    return true;
   }
 }

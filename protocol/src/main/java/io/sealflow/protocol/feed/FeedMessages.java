@@ -82,7 +82,7 @@ public final class FeedMessages implements MessageCatalog {
    * @param demands one for each open stream
    * @param serverCount the servers on which the reader has streams
    */
-  @MessageType(id = 300, senders = Role.CONSUMER)
+  @MessageType(id = 300, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record Poll(List<OpenStream> opens, List<Demand> demands, int serverCount)
       implements Message {}
 
@@ -137,7 +137,7 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param isWatching asks for a further reply when a log that ends at its offset gets an entry
    */
-  @MessageType(id = 303, senders = Role.CONSUMER)
+  @MessageType(id = 303, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record Probe(long subscriptionId, Positions positions, boolean isWatching)
       implements Message {}
 
@@ -152,7 +152,7 @@ public final class FeedMessages implements MessageCatalog {
       implements Message {}
 
   /** Asks where the logs of an output of the active pipeline version end. */
-  @MessageType(id = 306, senders = Role.CONSUMER)
+  @MessageType(id = 306, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetLogEnds(long queryId, LogGroup group) implements Message {}
 
   /**

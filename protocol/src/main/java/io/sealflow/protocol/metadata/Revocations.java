@@ -24,8 +24,12 @@ public record Revocations(
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REVOCATIONS, 0, 0);
   public static final Revocations NONE = new Revocations(Set.of(), Set.of(), Set.of());
 
-  /** Every credential of {@code principal} that was issued before {@code issuedBeforeMillis}. */
-  public record Holder(Principal principal, long issuedBeforeMillis) {}
+  /** Every credential of a role and name that was issued before {@code issuedBeforeMillis}. */
+  public record Holder(Principal.Role role, String name, long issuedBeforeMillis) {
+    public Holder(Principal principal, long issuedBeforeMillis) {
+      this(principal.role(), principal.name(), issuedBeforeMillis);
+    }
+  }
 
   public Revocations(Set<String> serialNumbers, Set<Holder> holders, Set<String> authorities) {
     this(serialNumbers, holders, authorities, Set.of());
@@ -51,7 +55,7 @@ public record Revocations(
   /** Returns the greatest {@code issuedBeforeMillis} of {@code principal}, or 0. */
   public long getIssuedBeforeMillis(Principal principal) {
     return holders.stream()
-        .filter(holder -> holder.principal().equals(principal))
+        .filter(holder -> holder.role == principal.role() && holder.name.equals(principal.name()))
         .mapToLong(Holder::issuedBeforeMillis)
         .reduce(0, Math::max);
   }

@@ -15,4 +15,11 @@ public @interface MessageType {
 
   /** The sender must have one of these roles; the transport enforces it. */
   Role[] senders() default Role.NODE;
+
+  /**
+   * Whether a consumer that is limited to some sinks may send it too. The handler must then reveal
+   * no record, key or failure text beyond {@link Principal#canReadSink}. Implied if producers may
+   * send it too.
+   */
+  boolean allowsSinkReaders() default false;
 }

@@ -220,13 +220,13 @@ final class ReaderSession {
     return !(view instanceof FeedView.Rows rows) || pipeline.hasFeed(rows.feed());
   }
 
-  /** Clients may read only the entries of sinks. */
+  /** Clients may read only the entries of the sinks that their credential allows. */
   private boolean isPermitted(OpenStream open, CompiledPipeline pipeline) {
     LogGroup group = open.start().group();
     return (reader.getPrincipal().hasRole(Principal.Role.NODE)
             && canEvaluate(open.view(), pipeline))
         || (open.view() instanceof FeedView.Entries
             && group.kind() == LogGroup.Kind.OUTPUT
-            && pipeline.isSinkOutput(group.index()));
+            && pipeline.isSinkOutput(group.index(), reader.getPrincipal()));
   }
 }
