@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
@@ -12,10 +13,16 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +103,50 @@ class StoredStateTest {
 
   private static List<String> formatRows(PipelineFixture fixture, String sink) {
     return fixture.drainAndRead(sink).stream().map(Object::toString).sorted().toList();
+  }
+
+  @Test
+  void restoreOnAnotherThreadStaysWithinItsReservation() throws IOException {
+    CompiledPipeline pipeline =
+        PipelineFixture.compilePipeline(
+            "components: {results: {type: distinct, input: events, by: [key, value]}}\nsinks: [results]",
+            RuleVersion.CURRENT,
+            1);
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    try (StageEngine source = createEngine(pipeline, new MemoryBudget(Long.MAX_VALUE))) {
+      for (long from = 0; from < 1_000_000; from += 1000) {
+        Column keys = Column.of(FieldType.INT64, LongStream.range(from, from + 1000).toArray());
+        source.acceptRows(0, Batch.of(1000, keys, keys));
+      }
+      source.flush();
+      source.writeSnapshot(new DataOutputStream(snapshot)).complete();
+    }
+    MemoryBudget budget = new MemoryBudget(32 << 20);
+    StageEngine target = createEngine(pipeline, budget);
+    SlicedIo restore =
+        target.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+    int detachedCount = 0;
+    for (boolean isComplete = false; !isComplete; ) {
+      boolean isDetached = restore.isDetachable();
+      isComplete = restore.proceed();
+      if (isDetached) {
+        detachedCount++;
+        assertThat(getMemoryBytes(target))
+            .isLessThanOrEqualTo(budget.getStatePool().getReservedBytes());
+      }
+    }
+    assertThat(detachedCount).isPositive();
+    target.close();
+    assertThat(getMemoryBytes(target)).isZero();
+  }
+
+  private static StageEngine createEngine(CompiledPipeline pipeline, MemoryBudget budget) {
+    return pipeline.createEngine(
+        0, 0, new StageEngine.Context((_, _) -> {}, TestDisks.createDisk(), budget));
+  }
+
+  private static long getMemoryBytes(StageEngine engine) {
+    return engine.getStateStatistics().get("results").memoryBytes();
   }
 
   @Test

@@ -566,7 +566,7 @@ final class ShardReplica
 
   void close() {
     stop();
-
+    arrivalLogs.closeComparison(context.id());
     outputs.forEach(OutputLog::close);
     unmatchedLogRows.forEach(UnmatchedLogRows::close);
   }

@@ -379,26 +379,28 @@ public final class ShardEngine implements StageEngine {
   }
 
   private SlicedIo reportDuring(SlicedIo restore) {
-    return new SlicedIo() {
-      // The state at which the restore must return to the engine's thread, to evict.
-      private long maxStateBytes;
+    SlicedIo reported =
+        new SlicedIo() {
+          // The state at which the restore must return to the engine's thread, to evict.
+          private long maxStateBytes;
 
-      @Override
-      public boolean proceed() throws IOException {
-        if (!isDetachable()) {
-          cache.coalesceWindows();
-          runners.forEach(TaskRunner::retainClosedWindows);
-          reportWindowState();
-          maxStateBytes = cache.estimateBytes() + budget.getUnreportedWindowBytes();
-        }
-        return restore.proceed();
-      }
+          @Override
+          public boolean proceed() throws IOException {
+            if (!isDetachable()) {
+              cache.coalesceWindows();
+              runners.forEach(TaskRunner::retainClosedWindows);
+              reportWindowState();
+              maxStateBytes = cache.reserveRestoreBytes();
+            }
+            return restore.proceed();
+          }
 
-      @Override
-      public boolean isDetachable() {
-        return restore.isDetachable() && cache.estimateBytes() <= maxStateBytes;
-      }
-    };
+          @Override
+          public boolean isDetachable() {
+            return restore.isDetachable() && cache.estimateBytes() <= maxStateBytes;
+          }
+        };
+    return reported.andThen(() -> SlicedIo.of(this::reportWindowState));
   }
 
   @Override

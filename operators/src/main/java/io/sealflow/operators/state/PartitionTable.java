@@ -480,6 +480,12 @@ public final class PartitionTable {
         window -> stored.addPartitions(window.windowValues, window.storedCount));
   }
 
+  /** Frees the heap of a table that is no longer used, but that a stopped replica refers to. */
+  void discardSlots() {
+    store.discardPages();
+    windows = new WindowIndex(isCoalescing());
+  }
+
   public void clear() {
     getWindows().forEach(this::removeWindow);
   }

@@ -262,7 +262,6 @@ final class SlotStore {
   }
 
   void freePage(int page) {
-
     addObjectBytes(page, -pageObjectBytes[page]);
     opaqueCount -= pageOpaqueCounts[page];
     pageOpaqueCounts[page] = 0;
@@ -276,6 +275,17 @@ final class SlotStore {
     owners[page] = null;
     keyStrings.freePage(page);
     freePageNumbers.push(page);
+  }
+
+  /** Frees all pages, without the notification of a snapshot. */
+  void discardPages() {
+    for (int page = 1; page < pageCount; page++) {
+      if (owners[page] != null) {
+        freePage(page);
+      }
+    }
+    sparePages.clear();
+    denseKeyBytes = 0;
   }
 
   long estimateBytes() {

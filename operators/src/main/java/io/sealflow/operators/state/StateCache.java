@@ -25,8 +25,7 @@ public final class StateCache implements AutoCloseable {
   private static final long MAX_EVICTED_BYTES = 32 << 20;
 
   // Other engines evict only when they run. Once the pool is overcommitted by the first share of
-  // its
-  // capacity, the running engine evicts in their place, down to the second share.
+  // its capacity, the running engine evicts in their place, down to the second share.
   private static final int OVERCOMMIT_DIVISOR = 4;
   private static final int MIN_SHARE_DIVISOR = 128;
 
@@ -43,6 +42,12 @@ public final class StateCache implements AutoCloseable {
 
   /** A smaller table is cheaper to copy into each checkpoint than to track and to keep in runs. */
   private static final long MIN_INCREMENTAL_TABLE_BYTES = 8 << 20;
+
+  /** The largest share of the pool that a restore on another thread reserves at a time. */
+  private static final int RESTORE_DIVISOR = 10;
+
+  /** The heap of the partitions in one block of a snapshot. */
+  private static final long MAX_RESTORED_SLICE_BYTES = 1 << 20;
 
   private final Disk directory;
   private final MemoryBudget budget;
@@ -80,6 +85,19 @@ public final class StateCache implements AutoCloseable {
   /** Tells the pool the present size. */
   public void updateReservation() {
     reservation.setBytes(estimateBytes());
+  }
+
+  /**
+   * Reserves memory for a restore on another thread, which cannot evict, until the next {@link
+   * #updateReservation}. Returns the {@link #estimateBytes} up to which that may start a slice.
+   */
+  public long reserveRestoreBytes() {
+    updateReservation();
+    MemoryPool pool = reservation.getPool();
+    reservation.addBytes(
+        Math.clamp(pool.getFreeBytes() / 2, 0, pool.getCapacityBytes() / RESTORE_DIVISOR));
+    return reservation.getBytes()
+        - Math.min(MAX_RESTORED_SLICE_BYTES, pool.getCapacityBytes() / RESTORE_DIVISOR / 4);
   }
 
   /**
@@ -210,6 +228,7 @@ public final class StateCache implements AutoCloseable {
 
   @Override
   public void close() {
+    tables.forEach(stored -> stored.table.discardSlots());
     tables.clear();
     List.copyOf(stores).forEach(this::closeStore);
     budget.cancelSpillRequest(directory);

@@ -221,11 +221,6 @@ public final class MemoryBudget {
     return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
   }
 
-  /** Returns how much window state a restore on another thread may add before it is reported. */
-  public long getUnreportedWindowBytes() {
-    return limitBytes / 8;
-  }
-
   /** Returns whether engines should open no window before its rows are needed. */
   public boolean isWindowStateFull() {
     return windowStateBytes > limitBytes / 2;
