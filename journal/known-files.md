@@ -16,14 +16,15 @@ Its input skips that many lines, and stores the count, so that a repetition has 
 A file without records gets no entry, since a CSV header is a prefix of unrelated files. The catalog replaced the lists of skipped files and the bookkeeping of hard links.
 
 **Earlier releases** stored no sizes. While their inputs are in the history, an unknown file's hash is tried at every line end. A file that they sent and that has since been moved or edited cannot be recognized.
-Refusing every unknown file that is older than the upgrade would catch it, but would also refuse each backfill.
+So every unknown file is refused until one command has named all files of those inputs, or has passed `--accept-unknown-files`. Refusing only files that are older than the upgrade would spare a daily job that step, but `sed -i` and most editors create a new file.
 
 **What failed.** The first version took any file that starts with the contents of a vanished one for that file. An independent, model-run test lost records that way in a spool directory whose records have no unique field. Such a file is now refused.
 The same test found that a fragment of a first record, a rename back and a hard link each hid an edit, and that an interrupted input with an incomplete last line could not be finished. That line is now rejected, and sent with the next ones.
 
 A run on real data of 25aab069 saved every file again. Its inputs were to be told by a null list, but an absent list decodes as empty, and the test had built the record instead of decoding it.
 
-**Open.** With an explicit `--first-sequence`, lines under unused numbers are saved although earlier ones conflict. The gateway refuses those.
+**`--first-sequence`** saved the lines under unused numbers although earlier ones conflicted, so one inserted line saved the last record twice. `RetryGuard` now waits for the outcomes of all retries before the first new line, which costs one round trip.
+It fails the command. Rejecting the remaining lines, as the gateway does, would consume a stream without saving it.
 
 **Cost.** The history of a name grows from 0.6 MB to at most 3.5 MB. A grown file is read two more times.
 

@@ -19,8 +19,16 @@ or if neither has one. An opening that follows the check changes the log's last 
 **Reused numbers.** A `GET` no longer fences, so an unanswered request and a renumbered one can arrive in either order. The second saves its new numbers only if its lines under the used ones are confirmed as the saved events.
 The earlier rule looked only for a conflict, and only once. A malformed or blank line under a saved number has no conflict, and hid a double save.
 
-**Limits.** A client that has several unanswered requests and renumbers them without a `PUT` can still save a record twice: the later request overlaps nothing, and equals a legitimate one.
-A CSV header may lie on a used number, since clients number records by their line in a file. So the rule also needs both requests to have the same format.
+A CSV header may lie on a used number, since clients number records by their line in a file. A renumbered CSV request used that too: its header hid the saved event, and the same record followed under a new number.
+Refusing every such header would break the first kind of client, and storing each request's format misses a renumbered CSV request after a partly saved one. So the new records are compared with the checksum of the event under the header.
+A file whose chunk contains a copy of the previous chunk's last row is refused as well. It is the same request, and continuing at `next_sequence` sends it.
+
+**A limit, with its proof.** Client 1 sends `A` = (0: a) and `B` = (1: b), and gets no answer: `A` is lost and `B` is delayed. Its `GET` returns 0. It drops a, and sends `C` = (0: b). Then `B` arrives.
+Client 2 has two equal records. Its `GET` returns 0, and it sends (0: b) and (1: b), on two connections. The cluster receives the same bytes in the same order, and must save both of client 2's records. So it saves client 1's record twice.
+Only something that differs between requests from before and after the `GET` can separate them, and that is the token of a `PUT`. With one unanswered request, both start at or below the same number and overlap, which the rule above catches.
+
+**Removal.** A removed name rejoined with its old token, although its Java session would have been fenced. A removal now replaces the token's nonce. Raising the epoch could collide with an opening that has been issued the next one.
+A name that was never opened has no token to end, and its `POST` equals that of a new name.
 
 **Cost.** One small record for each opened name, on the controllers only. A session that a `POST` starts needs one call less. A replacement that changes a seal window pauses that source's acknowledgements during its last phase.
 Programs that sent a `PUT` must now pass its token.

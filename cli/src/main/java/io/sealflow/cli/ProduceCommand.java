@@ -13,6 +13,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
+import io.sealflow.gateway.RetryGuard;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
@@ -71,6 +72,12 @@ final class ProduceCommand implements Callable<Integer> {
   private boolean isNewInput;
 
   @Option(
+      names = "--accept-unknown-files",
+      description =
+          "Once, after an upgrade: declare that no file that an earlier release has sent has been moved or edited and will be sent again.")
+  private boolean acceptsUnknownFiles;
+
+  @Option(
       names = "--max-lateness",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -115,14 +122,17 @@ final class ProduceCommand implements Callable<Integer> {
                     admin
                         .storeInputs(source, producerName, producer.getSessionId(), changed)
                         .join());
+        if (acceptsUnknownFiles) {
+          numbering.acceptUnknownFiles();
+        }
         InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
         finishInterruptedInput(selector, numbering, producer, sender);
         InputSelection selection = selectLines(selector, numbering, producer);
         long sequence =
             chooseFirstSequence(numbering, selection, producer.getLastSavedSequence() + 1);
         Input input = beginInput(numbering, selection, sequence, producer);
-        sender.setInputImmutable(options.isInputImmutable());
-        List<LastRecord> lastRecords = sendInput(selection, producer, input, sender);
+        List<LastRecord> lastRecords =
+            sendGuardedInput(selection, producer, input, sender, numbering, options);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -189,7 +199,11 @@ final class ProduceCommand implements Callable<Integer> {
       Input input = beginInput(numbering, selection, interrupted.firstSequence(), producer);
       try {
         completeInput(
-            numbering, input, selection, sendInput(selection, producer, input, sender), producer);
+            numbering,
+            input,
+            selection,
+            sendInput(selection, producer, input, sender, false),
+            producer);
         return;
       } catch (InputFormatException failure) {
         // No attempt has passed this part, so a longer one, which may close a quote, shifts no
@@ -303,8 +317,31 @@ final class ProduceCommand implements Callable<Integer> {
     return sequence;
   }
 
+  /** Only {@code --first-sequence} can give a line the number of another event. */
+  private List<LastRecord> sendGuardedInput(
+      InputSelection selection,
+      Producer producer,
+      Input input,
+      InputSender sender,
+      InputNumbering numbering,
+      ProducerOptions options)
+      throws IOException {
+    sender.setInputImmutable(options.isInputImmutable());
+    try {
+      boolean isGuarded = firstSequence != null && !options.isInputImmutable();
+      return sendInput(selection, producer, input, sender, isGuarded);
+    } catch (RetryGuard.RenumberedInputException refusal) {
+      var _ = numbering.forgetConflictingInput(input, producer.getLastSavedSequence() + 1);
+      throw refusal;
+    }
+  }
+
   private List<LastRecord> sendInput(
-      InputSelection selection, Producer producer, Input input, InputSender sender)
+      InputSelection selection,
+      Producer producer,
+      Input input,
+      InputSender sender,
+      boolean isGuarded)
       throws IOException {
     sender.allowEmptySurplusCells(
         input.files() != null && input.files().isFromEarlierRelease()
@@ -318,6 +355,7 @@ final class ProduceCommand implements Callable<Integer> {
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();
+    target = isGuarded ? new RetryGuard(producer, target, sequence) : target;
     if (selection.fingerprint() == null && selection.getFileCount() == 0) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }

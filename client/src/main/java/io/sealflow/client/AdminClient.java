@@ -245,8 +245,9 @@ public final class AdminClient {
    * For a gateway; see {@link MembershipRequests.WithdrawJoin}. Returns whether the name is no
    * member.
    */
-  public CompletableFuture<Boolean> withdrawJoin(String source, String producer, long sessionId) {
-    return sendCall(new MembershipRequests.WithdrawJoin(source, producer, sessionId))
+  public CompletableFuture<Boolean> withdrawJoin(
+      String source, String producer, long sessionId, boolean isLate) {
+    return sendCall(new MembershipRequests.WithdrawJoin(source, producer, sessionId, isLate))
         .thenApply(membership -> !membership.isMember());
   }
 

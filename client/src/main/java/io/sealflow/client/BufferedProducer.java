@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.log.EventDigests;
 import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,19 @@ final class BufferedProducer implements Producer {
     return lastSequence <= state.lastSequence()
         && !state.refused().mayOverlap(firstSequence, lastSequence)
         && !state.skipped().mayOverlap(firstSequence, lastSequence);
+  }
+
+  @Override
+  public @Nullable Predicate<Batch> findEventMatcher(long sequence) {
+    var state = session.getCommittedState();
+    EventDigests digests = state.getAllDigests();
+    int range = digests.findRange(sequence);
+    if (range == digests.size() || digests.getSequence(range) != sequence) {
+      return null;
+    }
+    int fieldCount = state.recentDigests().getFieldCount(sequence);
+    return RowDigests.findMatcher(
+        source.schema(), fieldCount, sequence, digests.getSum(range) - digests.getSum(range - 1));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,12 @@ public interface Producer extends AutoCloseable {
    * {@code lastSequence}: none is refused, unused, or too old to tell.
    */
   boolean isRangeSaved(long firstSequence, long lastSequence);
+
+  /**
+   * Returns a test of whether a parsed batch has a row with the checksum of the event that is saved
+   * under {@code sequence}. Returns null unless that event has a checksum of its own.
+   */
+  @Nullable Predicate<Batch> findEventMatcher(long sequence);
 
   /** Returns the first sequence number after those that clients of earlier releases have used. */
   long getLegacySequenceCount();

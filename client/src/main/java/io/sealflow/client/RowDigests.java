@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,13 @@ final class RowDigests {
 
   /** Returns a hash of the values of each row, for {@link #convertToDigests}. */
   static long[] hashRows(Schema schema, Batch batch) {
+    return hashFields(schema, batch, schema.size());
+  }
+
+  private static long[] hashFields(Schema schema, Batch batch, int fieldCount) {
     long[] digests = new long[batch.rowCount()];
     long[] seeds = computeSeeds(schema);
-    for (int index = 0; index < schema.size(); index++) {
+    for (int index = 0; index < fieldCount; index++) {
       Column column = batch.getColumn(index);
       long seed = seeds[index];
       if (column.type() == FieldType.STRING) {
@@ -39,6 +44,24 @@ final class RowDigests {
       hashes[row] = convertToDigest(hashes[row], request.getSequence(row));
     }
     return hashes;
+  }
+
+  /**
+   * Returns a test for a row that has {@code digest} under {@code sequence}, in its first {@code
+   * fieldCount} fields. Returns null if {@code digest} is not that of one event.
+   */
+  static @Nullable Predicate<Batch> findMatcher(
+      Schema schema, int fieldCount, long sequence, long digest) {
+    if ((int) digest != 1) {
+      return null;
+    }
+    return batch ->
+        Arrays.stream(
+                hashFields(
+                    schema,
+                    batch,
+                    Math.min(batch.columns().size(), fieldCount < 0 ? schema.size() : fieldCount)))
+            .anyMatch(hash -> convertToDigest(hash, sequence) == digest);
   }
 
   /** Returns the seed of each field's hash. */

@@ -1,5 +1,6 @@
 package io.sealflow.client;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,5 +20,22 @@ public record SendResult(long firstSequence, long lastSequence, List<Refusal> re
     public Refusal(int row, long sequence, ProducerException.Code code, String message) {
       this(row, sequence, code, message, code == ProducerException.Code.SEQUENCE_CONFLICT);
     }
+  }
+
+  /**
+   * Returns the result of a batch of these {@code rowCount} rows and then those of {@code next}.
+   */
+  public SendResult append(SendResult next, int rowCount) {
+    List<Refusal> joined = new ArrayList<>(refusals);
+    for (Refusal refusal : next.refusals) {
+      joined.add(
+          new Refusal(
+              refusal.row + rowCount,
+              refusal.sequence,
+              refusal.code,
+              refusal.message,
+              refusal.isConflict));
+    }
+    return new SendResult(firstSequence, next.lastSequence, joined);
   }
 }

@@ -44,6 +44,20 @@ class WithdrawnJoinTest {
   }
 
   @Test
+  void withdrawalIsAnsweredAtEveryPhaseOfTheSessionChecks() {
+    startImplicitSession().abort();
+    cluster.runForSeconds(12);
+
+    for (int attempt = 0; attempt < 40; attempt++) {
+      Producer session = startImplicitSession();
+      var hasLeft = cluster.admin.withdrawJoin(SOURCE, NAME, session.getSessionId(), false);
+      assertThat(cluster.waitUntil(hasLeft::isDone)).isLessThan(Duration.ofSeconds(1));
+      assertThat(hasLeft.join()).isTrue();
+      session.abort();
+    }
+  }
+
+  @Test
   void memberThatHasSavedAnEventStays() {
     cluster.waitFor(startImplicitSession().send(List.of(1L, 1L)));
 
@@ -76,7 +90,7 @@ class WithdrawnJoinTest {
 
   private State withdrawJoin(Producer session) {
     boolean hasLeft =
-        cluster.waitFor(cluster.admin.withdrawJoin(SOURCE, NAME, session.getSessionId()));
+        cluster.waitFor(cluster.admin.withdrawJoin(SOURCE, NAME, session.getSessionId(), false));
     State state = cluster.getMetadata().getProducers(0).getLast().state();
     assertThat(hasLeft).isEqualTo(state != State.MEMBER);
     return state;

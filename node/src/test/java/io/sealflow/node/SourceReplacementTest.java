@@ -11,6 +11,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.SealExplanation;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -128,6 +129,22 @@ class SourceReplacementTest {
     waitFor(waitFor(client.openProducer(ProducerOptions.of("events", "new-1"))).seal(100));
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(explainSeal().closedBefore()).isEqualTo(100);
+  }
+
+  @Test
+  void nameThatAReplacementDropsDoesNotRejoinWithItsToken() {
+    deployPipeline(createEvents("{web: {members: [a, b]}}"), "events");
+    ProducerOptions options = ProducerOptions.of("events", "a");
+    Producer opened = waitFor(client.openProducer(options, new SessionStart.ProxiedOpening(null)));
+    waitFor(startReplacement(createEvents("{web: {members: [b]}}"), "events"));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    var continued =
+        client.openProducer(options, new SessionStart.Continuation(opened.getSessionToken()));
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(continued.exceptionNow()).hasMessageContaining("has been removed");
+    assertThat(getMembers()).containsExactly("b");
   }
 
   @Test

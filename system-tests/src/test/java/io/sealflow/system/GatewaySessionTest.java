@@ -1,5 +1,6 @@
 package io.sealflow.system;
 
+import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.AdminClient;
@@ -8,6 +9,7 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.system.GatewayClient.Reply;
 import io.sealflow.system.GatewayClient.SessionPaths;
@@ -46,7 +48,12 @@ class GatewaySessionTest {
           fields: {producer: string, id: int64, time: timestamp}
           seal: [time]
           producers: 0
-      sinks: [events, sealed]
+        expiring:
+          fields: {producer: string, id: int64, time: timestamp}
+          seal: [time]
+          producers: 1
+          session_timeout: 2s
+      sinks: [events, sealed, expiring]
       """;
   private static final String SEAL = "{\"before\": \"2026-01-01T00:00:00Z\"}";
   private static final long EVENT_MILLIS = 1_800_000_000_000L;
@@ -223,6 +230,63 @@ class GatewaySessionTest {
     second.post(path + suffix, body);
     assertThat(admin.describeProducer("sealed", name).join().isMember()).isTrue();
     admin.removeProducer("sealed", name).join();
+  }
+
+  @Test
+  void expiredProducerReturnsWithALateEventButNotWithAMalformedOne() throws Exception {
+    AdminClient admin = pipeline.client.getAdminClient();
+    String events = "/v1/sources/expiring/producers/" + name + "/events?first_sequence=";
+    String event = "{\"producer\": \"\", \"id\": 1, \"time\": %d}";
+    long startMillis = System.currentTimeMillis() - 60_000;
+    try (Producer declared =
+        pipeline.client.openProducer(ProducerOptions.of("expiring", "0")).join()) {
+      pipeline
+          .client
+          .openProducer(ProducerOptions.of("expiring", name), new SessionStart.Continuation(null))
+          .join()
+          .close();
+      declared.seal(startMillis).join();
+      waitUntil(
+          "the name has expired",
+          () -> admin.describeProducer("expiring", name).join().sealedBefore() > 0);
+
+      assertThat(first.post(events + 0, "{\"id\": \"text\"}").status()).isEqualTo(422);
+      assertThat(admin.describeProducer("expiring", name).join().isMember()).isFalse();
+      assertThat(first.post(events + 1, event.formatted(startMillis - 1)).status()).isEqualTo(409);
+      assertThat(admin.describeProducer("expiring", name).join().isMember()).isTrue();
+
+      declared.seal(startMillis + 8000).join();
+      assertThat(first.post(events + 2, event.formatted(startMillis)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void removalEndsTheTokenAtEveryGateway() throws Exception {
+    SessionPaths session = first.openSession(producerPath);
+    pipeline.client.getAdminClient().removeProducer("events", name).join();
+
+    assertRefused(session, "PRODUCER_FENCED");
+
+    assertThat(first.get(producerPath).body()).contains("\"member\":false");
+    assertThat(first.post(first.openSession(producerPath).events() + 0, formatEvents("1")).status())
+        .isEqualTo(200);
+  }
+
+  /** The header of the second request lies on the number that the first one has used. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 1 2", "1, 2 1", "1 2, 2 1"})
+  void csvHeaderOnAUsedNumberSavesNoRecordTwice(String firstIds, String secondIds)
+      throws Exception {
+    assertThat(second.post(tokenless.events() + 0, formatEvents(firstIds)).status()).isEqualTo(200);
+    String csv =
+        Stream.of(secondIds.split(" "))
+            .map(id -> "%s,%s,%d".formatted(name, id, EVENT_MILLIS))
+            .collect(Collectors.joining("\n", "producer,id,time\n", ""));
+
+    assertThat(first.post(tokenless.events() + 0, csv).body())
+        .startsWith("{\"code\":\"SEQUENCE_CONFLICT\",\"saved\":0,");
+
+    assertThat(readSavedIds()).map(String::valueOf).containsExactly(firstIds.split(" "));
   }
 
   private void assertRefused(SessionPaths session, String expectedCode) throws Exception {

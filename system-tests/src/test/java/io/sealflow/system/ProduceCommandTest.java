@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Sequences of {@code produce} commands with overlapping files, and streams. */
 class ProduceCommandTest {
@@ -38,12 +40,13 @@ class ProduceCommandTest {
         upgraded: {fields: {id: int64}}
         globbed: {fields: {id: int64}}
         mixed: {fields: {id: int64}}
+        shifted: {fields: {id: int64}}
         continued: {fields: {time: timestamp}, seal: [time]}
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [partial, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, continued, timed]
+      sinks: [partial, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -224,6 +227,26 @@ class ProduceCommandTest {
     assertThat(readIds("conflicting")).containsExactly(1L, 2L, 3L, 4L);
   }
 
+  /** Each input would save the record 2 or 1 again, under an unused number. */
+  @ParameterizedTest
+  @CsvSource({"0, id 0 1 2", "0, id 1 7 2", "0, id 1 malformed 2", "2, id 2", "1, id 2 3 1"})
+  void firstSequenceSavesNothingAfterLinesThatDifferFromTheSavedOnes(long sequence, String lines)
+      throws Exception {
+    String producer = "--producer=" + sequence + lines.replace(' ', '-');
+    int previousCount = readIds("shifted").size();
+    runProduce("shifted", writeFile("first.csv", "id\n1\n2\n"), producer);
+    Path shifted = writeFile("shifted.csv", lines.replace(' ', '\n') + "\n");
+
+    assertThat(runProduce("shifted", shifted, producer, "--first-sequence=" + sequence).status())
+        .isOne();
+
+    assertThat(readIds("shifted")).hasSize(previousCount + 2);
+    Path next = writeFile("next.csv", "id\n3\n");
+    assertThat(runProduce("shifted", next, producer, "--first-sequence=2").output())
+        .as("a header on a used number")
+        .startsWith("1 saved");
+  }
+
   @Test
   void idleStreamHasWrittenItsRejections() throws Exception {
     try (Producer producer = openProducer("idle")) {
@@ -269,10 +292,10 @@ class ProduceCommandTest {
     String equalLine = "time\n" + (START_MILLIS + 9000) + "\n";
     Path file = writeFile("input.csv", equalLine + START_MILLIS + "\n");
     assertThat(runProduce("continued", file).output()).startsWith("2 saved");
-    writeFile("input.csv", equalLine + (START_MILLIS + 60_000) + "\n" + START_MILLIS + "\n");
+    writeFile("input.csv", equalLine + (START_MILLIS + 60_000) + "\n");
 
     assertThat(runProduce("continued", file, "--first-sequence=0", "--max-lateness=1s").output())
-        .startsWith("1 saved, 1 already saved, 1 rejected");
+        .startsWith("0 saved, 1 already saved, 1 rejected");
 
     try (Producer producer = pipeline.openProducers("continued", 1).getFirst()) {
       assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(START_MILLIS + 8000);

@@ -47,9 +47,11 @@ final class FileCatalog {
   private final Set<Entry> usedEntries = new LinkedHashSet<>();
 
   private long forgottenMillis;
+  private boolean acceptsUnknownFiles;
 
   FileCatalog(KnownFiles stored) {
     forgottenMillis = stored.forgottenMillis();
+    acceptsUnknownFiles = stored.acceptsUnknownFiles();
     stored
         .filesByDirectory()
         .forEach((directory, files) -> files.forEach(file -> addEntry(new Entry(directory, file))));
@@ -66,6 +68,14 @@ final class FileCatalog {
 
   boolean mayHaveForgotten(FileSummary file) {
     return file.identity().getCreationMillis() <= forgottenMillis;
+  }
+
+  boolean acceptsUnknownFiles() {
+    return acceptsUnknownFiles;
+  }
+
+  void acceptUnknownFiles() {
+    acceptsUnknownFiles = true;
   }
 
   /** Takes note that files that existed at {@code timeMillis} may have no entry. */
@@ -119,7 +129,7 @@ final class FileCatalog {
         maxForgottenMillis = Math.max(maxForgottenMillis, creationMillis);
       }
     }
-    return new KnownFiles(filesByDirectory, maxForgottenMillis);
+    return new KnownFiles(filesByDirectory, maxForgottenMillis, acceptsUnknownFiles);
   }
 
   private void addAtPath(FileSummary file, KnownFile known) {

@@ -85,6 +85,11 @@ public final class InputNumbering {
         .toList();
   }
 
+  /** Declares, with the next stored change, that no unknown file is one of an earlier release. */
+  public void acceptUnknownFiles() {
+    catalog.acceptUnknownFiles();
+  }
+
   FileCatalog getCatalog() {
     return catalog;
   }

@@ -21,7 +21,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +84,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
           sendBatch(
               Arrays.copyOfRange(sequences, nextBlockRow, rowCount),
               batch.slice(nextBlockRow, rowCount)),
-          (first, second) -> joinResults(first, second, nextBlockRow));
+          (first, second) -> first.append(second, nextBlockRow));
     }
     EarlierDefinition earlier = producer.findEarlierDefinition(sequences[0]);
     if (earlier != null && earlier.hasOtherFormats()) {
@@ -253,22 +252,5 @@ public final class RepeatableSender implements RecordSender.BatchSender {
             unknown.sequence(),
             Code.WINDOW_SEALED,
             EventRules.describeSealedRow(source, marks, batch::getColumn, row));
-  }
-
-  private static SendResult joinResults(SendResult first, SendResult second, int secondRow) {
-    Stream<Refusal> shifted =
-        second.refusals().stream()
-            .map(
-                refusal ->
-                    new Refusal(
-                        refusal.row() + secondRow,
-                        refusal.sequence(),
-                        refusal.code(),
-                        refusal.message(),
-                        refusal.isConflict()));
-    return new SendResult(
-        first.firstSequence(),
-        second.lastSequence(),
-        Stream.concat(first.refusals().stream(), shifted).toList());
   }
 }

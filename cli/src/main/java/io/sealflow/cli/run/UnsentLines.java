@@ -24,6 +24,9 @@ final class UnsentLines {
   /** By fingerprint, the first sequence number of the complete inputs of earlier releases. */
   private final Map<Long, Long> legacyFiles = new HashMap<>();
 
+  /** The fingerprints of earlier releases that no file of this command has. */
+  private final Set<Long> missingLegacyFiles = new HashSet<>();
+
   // The inputs that --first-sequence continues.
   private final List<Input> continued;
   private final Set<Long> continuedFingerprints = new HashSet<>();
@@ -56,6 +59,7 @@ final class UnsentLines {
         }
       }
     }
+    missingLegacyFiles.addAll(legacyFiles.keySet());
     interruptedPrefixes = FilePrefixes.ofContents(interruptedByContents.keySet());
   }
 
@@ -78,6 +82,7 @@ final class UnsentLines {
             catalog, endSequence, files.stream().filter(file -> !isContinued(file)).toList());
     List<Part> parts = new ArrayList<>();
     List<FileSummary> legacyPrefixes = new ArrayList<>();
+    List<FileSummary> unknownFiles = new ArrayList<>();
     for (FileSummary file : files) {
       if (isContinued(file)) {
         parts.add(new Part(file, continuedLineCounts.getOrDefault(file.getPathHash(), 0L)));
@@ -85,6 +90,11 @@ final class UnsentLines {
       }
       FileMatcher.Match match = matcher.findMatch(file);
       FileSummary sent = match != null ? match.prefix() : findLegacyPrefix(file, matcher);
+      if (sent != null) {
+        missingLegacyFiles.remove(sent.getFingerprint());
+      } else if (file.size() > 0) {
+        unknownFiles.add(file);
+      }
       if (match == null && sent != null) {
         legacyPrefixes.add(sent);
       }
@@ -95,6 +105,7 @@ final class UnsentLines {
         parts.add(new Part(file, sent == null ? 0 : countSentLines(sent, isLastLineInvalid)));
       }
     }
+    checkUnknownFiles(unknownFiles);
     matcher.updateCatalog();
     for (FileSummary prefix : legacyPrefixes) {
       catalog.addFile(
@@ -103,7 +114,26 @@ final class UnsentLines {
     return parts;
   }
 
+  /**
+   * A fingerprint covers the path and the contents, so it tells nothing once either has changed.
+   */
+  private void checkUnknownFiles(List<FileSummary> unknownFiles) {
+    if (!continued.isEmpty()) {
+      return;
+    }
+    if (missingLegacyFiles.isEmpty()) {
+      catalog.acceptUnknownFiles();
+    } else if (!unknownFiles.isEmpty() && !catalog.acceptsUnknownFiles()) {
+      throw new IllegalArgumentException(
+          unknownFiles.getFirst().path()
+              + " is unknown, but may have been moved or edited since an earlier release sent it, so its lines could be saved twice."
+              + " Name all files of that release in the same command, unchanged and at their former paths."
+              + " Or, if none of them will be sent again in another form, pass --accept-unknown-files once");
+    }
+  }
+
   private void addLegacyFiles(Input input) {
+    missingLegacyFiles.addAll(input.getSentFingerprints());
     if (input.files() != null) {
       input
           .files()

@@ -37,6 +37,7 @@ class InputSelectionTest {
 
   @TempDir Path directory;
   private InputHistory history = new InputHistory(0, List.of(), false);
+  private boolean acceptsUnknownFiles;
   private final List<String> savedLines = new ArrayList<>();
 
   @ParameterizedTest
@@ -252,6 +253,30 @@ class InputSelectionTest {
     assertThat(selection.getFileCount()).isEqualTo(isSingleFile ? 1 : 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"moved", "edited", "replaced"})
+  void unknownFileIsRefusedWhileAFileOfAnEarlierReleaseIsMissing(String change) throws IOException {
+    Path sent = writeFile("a", "1\n2\n");
+    setLegacyHistory(
+        2, new Input(FileSummary.summarizeFile(sent).getFingerprint(), 0, true, 0, List.of()));
+    Path changed =
+        switch (change) {
+          case "moved" -> Files.move(sent, directory.resolve("b"));
+          case "edited" -> writeFile("a", "0\n2\n");
+          default ->
+              Files.move(writeFile("b", "0\n2\n"), sent, StandardCopyOption.REPLACE_EXISTING);
+        };
+
+    assertThatThrownBy(() -> sendFiles(changed))
+        .hasMessageContainingAll(changed.toString(), "--accept-unknown-files");
+
+    acceptsUnknownFiles = true;
+    sendFiles(writeFile("c", "3\n"));
+    acceptsUnknownFiles = false;
+    sendFiles(writeFile("d", "4\n"));
+    assertThat(savedLines).containsExactly("1", "2", "3", "4");
+  }
+
   @Test
   void inputOfAnEarlierReleaseIsFoundByItsAlias() throws IOException {
     Path file = Files.writeString(Path.of(URI.create(directory.toUri() + "M%FCller")), "1\n");
@@ -314,6 +339,9 @@ class InputSelectionTest {
     InputSelector selector = new InputSelector(files);
     history = selector.migrateFingerprints(history);
     InputNumbering numbering = createNumbering();
+    if (acceptsUnknownFiles) {
+      numbering.acceptUnknownFiles();
+    }
     Input interrupted = firstSequence == null ? numbering.findResumableInput() : null;
     InputSelection rest = interrupted == null ? null : selector.findLinesOf(interrupted, numbering);
     if (rest == null || sendSelection(numbering, rest, interrupted.firstSequence(), maxLineCount)) {

@@ -34,7 +34,10 @@ final class SessionTokens {
           opening.previousEpoch() == null || opening.previousEpoch() == latest.epoch()
               ? null
               : otherEpoch;
-      case SessionStart.Continuation continuation when !continuation.matches(latest) -> otherEpoch;
+      case SessionStart.Continuation continuation when !continuation.matches(latest) ->
+          continuation.token() != null && continuation.token().epoch() == latest.epoch()
+              ? "the name has been removed since the opening of this token, or the token is from another cluster or history"
+              : otherEpoch;
       case SessionStart.Continuation _ ->
           isSourceOutdated(latest, source, metadata) ? OUTDATED_SOURCE : null;
     };

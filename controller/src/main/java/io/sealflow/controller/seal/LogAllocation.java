@@ -64,9 +64,19 @@ final class LogAllocation {
 
   /** Returns the state of the sequence numbers of a name that has no log. */
   static ProducerState getRetiredState(ClusterMetadata metadata, int source, String name) {
-    RetiredProducer retired =
-        metadata.getRecord(RetiredProducer.getKey(source, name), RetiredProducer.class);
+    RetiredProducer retired = findRetired(metadata, source, name);
     return retired == null ? ProducerState.INITIAL : retired.state();
+  }
+
+  /** Returns the membership of a name that has no log. */
+  static State getRetiredMembership(ClusterMetadata metadata, int source, String name) {
+    RetiredProducer retired = findRetired(metadata, source, name);
+    return retired != null && retired.isExpired() ? State.EXPIRED : State.REMOVED;
+  }
+
+  private static @Nullable RetiredProducer findRetired(
+      ClusterMetadata metadata, int source, String name) {
+    return metadata.getRecord(RetiredProducer.getKey(source, name), RetiredProducer.class);
   }
 
   int getLogCount() {
@@ -94,7 +104,8 @@ final class LogAllocation {
               source.getIndex(),
               former.name(),
               metadata.getProducerSet(source.getIndex()).membershipVersion(),
-              state.retire()));
+              state.retire(),
+              former.state() == State.EXPIRED));
       retiredCount++;
     }
     ProducerState state =
@@ -166,7 +177,8 @@ final class LogAllocation {
                 producer.source(),
                 producer.name(),
                 producer.membershipVersion(),
-                producer.state().truncateDigests()));
+                producer.state().truncateDigests(),
+                producer.isExpired()));
       }
     }
   }

@@ -48,6 +48,11 @@ record MembershipRequest(
         state, hasSessionTimeout || !isDeclared, false, true, null, onCommitted);
   }
 
+  /** A withdrawal restores an earlier state, so it neither waits for silence nor ends a token. */
+  boolean changesTo(State target) {
+    return state == target && withdrawnSessionId == null;
+  }
+
   /** Returns whether nothing is left to do for {@code record}, whose log is {@code log}. */
   boolean isSatisfiedBy(ProducerRecord record, ProducerGroups groups, WrittenLog log) {
     if (isDeclaration) {

@@ -16,11 +16,13 @@ import io.sealflow.protocol.control.MembershipRequests.WithdrawJoin;
 import io.sealflow.protocol.control.ProducerRequests.RemoveObsoleteProducers;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogRequests.JoinSource;
+import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
+import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.ProducerSet;
@@ -121,11 +123,24 @@ public final class ProducerMembership implements ProducerAdmission {
     return queue != null && queue.stream().anyMatch(MembershipRequest::isDeclaration);
   }
 
+  private boolean hasRemovalRequest(Name name) {
+    Deque<MembershipRequest> queue = requests.get(name);
+    return queue != null && queue.stream().anyMatch(request -> request.changesTo(State.REMOVED));
+  }
+
   @Override
   public void admitProducer(JoinSource join, Consumer<ProducerRecord> onMember) {
     SourceProgress source = progress.findSource(join.source());
     ProducerEntry entry = source.findProducer(join.producer());
-    State previousState = entry == null ? State.REMOVED : entry.record.state();
+    State previousState =
+        entry == null
+            ? LogAllocation.getRetiredMembership(metadata, source.getIndex(), join.producer())
+            : entry.record.state();
+    if (join.isContinuation() && hasRemovalRequest(new Name(source.getIndex(), join.producer()))) {
+      // The removal may end its token, and a refused request must add no member.
+      throw new ControlException(
+          Code.UNAVAILABLE, "producer '" + join.producer() + "' is being removed");
+    }
     admitProducer(
         join.source(),
         join.producer(),
@@ -246,7 +261,7 @@ public final class ProducerMembership implements ProducerAdmission {
   private void cancelExpiry(Name name) {
     Deque<MembershipRequest> queue = requests.get(name);
     if (queue != null
-        && queue.removeIf(request -> request.state() == State.EXPIRED)
+        && queue.removeIf(request -> request.changesTo(State.EXPIRED))
         && queue.isEmpty()) {
       requests.remove(name);
     }
@@ -291,6 +306,9 @@ public final class ProducerMembership implements ProducerAdmission {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
     SourceProgress source = progress.findSource(request.source());
     ProducerEntry entry = source.requireProducer(request.producer());
+    if (request.isLate() && entry.getStateAfterWithdrawal() == State.EXPIRED) {
+      entry.recordExplicitJoin();
+    }
     State previousState = entry.getStateAfterWithdrawal();
     boolean hasEarlierEntries =
         metadata.getWrittenLog(entry.record.getLog()).baseOffset() > entry.record.endOffset();
@@ -436,6 +454,9 @@ public final class ProducerMembership implements ProducerAdmission {
         }
         transaction.require(RecordKey.ofWrittenLog(log.id()));
         releaseName(name, transaction);
+        if (request.changesTo(State.REMOVED)) {
+          endSessionToken(name, transaction);
+        }
       }
       LOGGER.info(
           "Producer {} of {} becomes {}",
@@ -449,6 +470,19 @@ public final class ProducerMembership implements ProducerAdmission {
       allocation.evictOldestNames();
       history.dropExcessKeys(version);
       transaction.put(new ProducerSet(source.getIndex(), version, allocation.getLogCount()));
+    }
+  }
+
+  /** The epoch stays, because an opening in progress has been issued the next one. */
+  private void endSessionToken(Name name, Transaction transaction) {
+    SessionToken token = ProducerOpening.getToken(metadata, name.source(), name.producer());
+    if (token.epoch() > 0) {
+      long nonce = context.getLoop().getRandom().nextLong();
+      transaction.put(
+          new ProducerOpening(
+              name.source(),
+              name.producer(),
+              new SessionToken(token.epoch(), nonce, token.sourceVersion())));
     }
   }
 

@@ -4,6 +4,7 @@ import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.ParsedRows;
 import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.model.text.InputSchema;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -78,6 +82,21 @@ final class EventsBody {
       }
       return next == '{' ? 1 : firstRecordLine;
     }
+  }
+
+  /**
+   * Returns whether {@code matcher} holds for a batch of the records after {@code lineCount} lines.
+   */
+  boolean hasRowsAfter(long lineCount, Predicate<Batch> matcher) throws IOException {
+    AtomicBoolean isFound = new AtomicBoolean();
+    Consumer<ParsedRows> search =
+        rows -> isFound.compareAndSet(false, matcher.test(rows.skipLines(lineCount).batch()));
+    if (decodedBytes <= MAX_DECODED_BYTES) {
+      batches.forEach(search);
+    } else {
+      RecordInput.readRecords(request.openBody(), schema, search);
+    }
+    return isFound.get();
   }
 
   /** Sends all records, and waits for their outcomes. */

@@ -4,8 +4,10 @@ import io.sealflow.api.Field;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.gateway.RecordSender;
+import io.sealflow.gateway.RetryGuard;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +51,9 @@ final class EventsOutcome {
       EventsOutcome retries = new EventsOutcome(producer, firstSequence);
       retries.sender.setEndSequence(firstSequence + usedLineCount);
       body.sendRecords(retries.sender);
-      if (retries.sender.hasConflict() || retries.omitsSavedEvent(body, usedLineCount)) {
+      if (retries.sender.hasConflict()
+          || retries.omitsSavedEvent(body, usedLineCount)
+          || retries.repeatsEventUnderHeader(body, usedLineCount)) {
         retries.refuseRecordsAfter(usedLineCount);
         return retries;
       }
@@ -60,6 +65,10 @@ final class EventsOutcome {
 
   boolean hasSavedRecord() {
     return sender.getSavedCount() > 0;
+  }
+
+  boolean hasLateRecord() {
+    return hasRejection(Code.WINDOW_SEALED);
   }
 
   void sendResponse(Request request) throws IOException {
@@ -89,15 +98,19 @@ final class EventsOutcome {
     request.sendJson(status, body);
   }
 
-  /** Ignores the events of releases that stored too few checksums to confirm a retry. */
   private boolean omitsSavedEvent(EventsBody body, long usedLineCount) throws IOException {
     return LongStream.rangeClosed(body.getFirstDataLine(), usedLineCount)
         .filter(line -> !body.hasParsedRecord(line) || rejectionsByLine.containsKey(line))
         .map(line -> firstSequence + line - 1)
-        .anyMatch(
-            sequence ->
-                sequence >= producer.getLegacySequenceCount()
-                    && producer.isRangeSaved(sequence, sequence));
+        .anyMatch(sequence -> RetryGuard.needsConfirmation(producer, sequence));
+  }
+
+  /** A client that numbers records by their line in a file puts each header on a used number. */
+  private boolean repeatsEventUnderHeader(EventsBody body, long usedLineCount) throws IOException {
+    long headerLineCount = Math.min(body.getFirstDataLine() - 1, usedLineCount);
+    Predicate<Batch> matcher =
+        RetryGuard.matchSavedEvents(producer, firstSequence, firstSequence + headerLineCount);
+    return headerLineCount > 0 && body.hasRowsAfter(usedLineCount, matcher);
   }
 
   private void refuseRecordsAfter(long usedLineCount) {

@@ -122,7 +122,7 @@ final class ProducerEndpoints {
           SealMap previous = producer.getSealedRegion();
           (ranges == null ? producer.seal(before) : producer.seal(ranges, before)).join();
           if (producer.getSealedRegion().equals(previous) && !isDeclared(source, name)) {
-            withdrawal.run();
+            withdrawal.run(true);
           }
           request.sendJson(200, describeProgress(producer));
         });
@@ -167,7 +167,7 @@ final class ProducerEndpoints {
                 request.checkCredential();
                 EventsOutcome outcome = EventsOutcome.sendRecords(records, producer, firstSequence);
                 if (!outcome.hasSavedRecord()) {
-                  withdrawal.run();
+                  withdrawal.run(outcome.hasLateRecord());
                 }
                 outcome.sendResponse(request);
               });

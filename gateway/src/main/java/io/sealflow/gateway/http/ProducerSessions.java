@@ -4,6 +4,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.control.MembershipRequests;
 import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.topology.Source;
 import java.io.IOException;
@@ -30,7 +31,12 @@ final class ProducerSessions {
      * A task that saves nothing must run {@code withdrawal} before it responds, so that it adds no
      * member.
      */
-    void run(Producer producer, Runnable withdrawal) throws IOException;
+    void run(Producer producer, Withdrawal withdrawal) throws IOException;
+  }
+
+  /** Undoes the join of a request; see {@link MembershipRequests.WithdrawJoin}. */
+  interface Withdrawal {
+    void run(boolean isLate);
   }
 
   private record Name(String source, String producer) {}
@@ -106,14 +112,14 @@ final class ProducerSessions {
       if (held != null
           && start instanceof SessionStart.Continuation continuation
           && continuation.matches(held.getSessionToken())
-          && runUnlessFenced(request, session, held, task, () -> {})) {
+          && runUnlessFenced(request, session, held, task, _ -> {})) {
         return;
       }
       Producer opened = openProducer(request, key, start);
       session.end();
       session.producer = opened;
       if (!runUnlessFenced(
-          request, session, opened, task, () -> withdrawJoin(key, session, opened))) {
+          request, session, opened, task, isLate -> withdrawJoin(key, session, opened, isLate))) {
         throw new ProducerException(
             ProducerException.Code.OUTCOME_UNKNOWN,
             "another gateway or client has taken over the producer during the request; repeat the request");
@@ -159,11 +165,11 @@ final class ProducerSessions {
   }
 
   /** Undoes the join of {@code producer}, if the name was no member before this request. */
-  private void withdrawJoin(Name name, Session session, Producer producer) {
+  private void withdrawJoin(Name name, Session session, Producer producer, boolean isLate) {
     // Without an answer the session ends too, so that the source's timeout starts.
     if (client
         .getAdminClient()
-        .withdrawJoin(name.source, name.producer, producer.getSessionId())
+        .withdrawJoin(name.source, name.producer, producer.getSessionId(), isLate)
         .exceptionally(_ -> true)
         .join()) {
       session.end();
@@ -172,7 +178,7 @@ final class ProducerSessions {
 
   /** Returns false, after ending the session, if another session has fenced {@code producer}. */
   private static boolean runUnlessFenced(
-      Request request, Session session, Producer producer, Task task, Runnable withdrawal)
+      Request request, Session session, Producer producer, Task task, Withdrawal withdrawal)
       throws IOException {
     long lastSequence = producer.getLastSavedSequence();
     try {
@@ -181,7 +187,7 @@ final class ProducerSessions {
       return true;
     } catch (CompletionException | ProducerException failure) {
       if (findCode(failure) == ProducerException.Code.SEAL_REFUSED) {
-        withdrawal.run();
+        withdrawal.run(false);
       } else {
         // The retry then opens a session, which learns what has been saved.
         session.end();
@@ -192,7 +198,7 @@ final class ProducerSessions {
       throw failure;
     } catch (IOException | RuntimeException failure) {
       if (producer.getLastSavedSequence() == lastSequence) {
-        withdrawal.run();
+        withdrawal.run(false);
       }
       throw failure;
     }

@@ -10,9 +10,12 @@ public final class MembershipRequests implements MessageCatalog {
   /**
    * Undoes the join of a gateway's session whose first request has saved nothing. Has no effect if
    * the name was a member before that request, or if another session has used it since.
+   *
+   * @param isLate whether the request was valid but behind the closed region. An expired name then
+   *     stays a member, because only a member stops that region from advancing ahead of it.
    */
   @MessageType(id = 347, senders = Principal.Role.PRODUCER)
-  public record WithdrawJoin(String source, String producer, long sessionId)
+  public record WithdrawJoin(String source, String producer, long sessionId, boolean isLate)
       implements ControlRequest<Membership> {
     @Override
     public Class<Membership> getReplyType() {

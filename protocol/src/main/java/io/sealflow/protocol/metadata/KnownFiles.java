@@ -8,9 +8,13 @@ import java.util.Map;
  *
  * @param filesByDirectory keyed by the directory's URI
  * @param forgottenMillis a file that is not younger than this may have been sent and forgotten
+ * @param acceptsUnknownFiles whether no unknown file is a moved or edited one of an earlier release
  */
-public record KnownFiles(Map<String, List<KnownFile>> filesByDirectory, long forgottenMillis) {
-  public static final KnownFiles EMPTY = new KnownFiles(Map.of(), Long.MIN_VALUE);
+public record KnownFiles(
+    Map<String, List<KnownFile>> filesByDirectory,
+    long forgottenMillis,
+    boolean acceptsUnknownFiles) {
+  public static final KnownFiles EMPTY = new KnownFiles(Map.of(), Long.MIN_VALUE, false);
 
   /**
    * Identifies the first {@code size} bytes of a file.
