@@ -40,7 +40,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Width: latency and messages with many shards](width.md)
 - [CPU use of the controllers](controller-cpu.md)
 - [Failover on separate machines](failover.md)
-- [Restarting controllers](controller-restarts.md)
+- [Restarting controllers](controller-restarts.md), and [changing their set](controller-changes.md)
 - [Short sessions that overlap](short-sessions.md)
 - [A million sealed keys](single-key-seals.md)
 - [Placement and truncation during a recovery](placement.md)

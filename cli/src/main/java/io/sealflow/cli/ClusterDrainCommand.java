@@ -10,7 +10,9 @@ import picocli.CommandLine.Parameters;
 /** Moves all replicas off a node. */
 @Command(
     name = "drain",
-    description = "Moves all replicas off a node. It can be stopped once its state is 'drained'.")
+    description =
+        "Moves all replicas off a node, and removes it from the controllers if three others"
+            + " vote. It can be stopped once its state is 'drained'.")
 final class ClusterDrainCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions options = new ClusterOptions();
 

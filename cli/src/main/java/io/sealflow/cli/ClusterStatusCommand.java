@@ -6,6 +6,7 @@ import io.sealflow.client.health.HealthCheck;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.transport.ClusterFile;
@@ -73,6 +74,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (status == null) {
       return;
     }
+    status.nodes().stream()
+        .filter(node -> node.controller() && node.record().draining())
+        .forEach(
+            node ->
+                output.printf(
+                    "%s is still a controller, and must keep running until %d others vote.%n",
+                    node.record().spec().name(), ControllerSet.MIN_REMAINING_COUNT));
     Deployment deployment = status.deployment();
     output.println(
         deployment == null

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * of producers, consumers and administration clients can share it.
  */
 public final class SealflowClient implements AutoCloseable {
+  /** A client that makes no calls must still know a controller after all have been replaced. */
+  private static final Duration CONTROLLER_REFRESH_PERIOD = Duration.ofSeconds(2);
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
   private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
 
@@ -130,7 +133,12 @@ public final class SealflowClient implements AutoCloseable {
     }
     loop.execute(() -> network.setRefusalListener(client::handleRefusal));
     if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
-      loop.execute(() -> network.setDialFailureListener(client.nodeLocator::locateNode));
+      loop.execute(
+          () -> {
+            network.setDialFailureListener(client.nodeLocator::locateNode);
+            loop.scheduleRepeating(
+                CONTROLLER_REFRESH_PERIOD, client.getControllerClient()::refreshControllers);
+          });
     }
     return client;
   }

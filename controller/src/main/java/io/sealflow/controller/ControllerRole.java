@@ -2,6 +2,7 @@ package io.sealflow.controller;
 
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
+import io.sealflow.controller.cluster.ControllerSetService;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.cluster.NodeRegistry;
 import io.sealflow.controller.cluster.RevocationService;
@@ -37,6 +38,8 @@ import io.sealflow.controller.store.MetadataStateMachine;
 import io.sealflow.logclient.control.ForwardedPeer;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.CallMessages.Call;
+import io.sealflow.protocol.control.CallMessages.ControllersUpdate;
+import io.sealflow.protocol.control.CallMessages.GetControllers;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;
 import io.sealflow.protocol.env.Metrics;
@@ -44,6 +47,7 @@ import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataDelta;
@@ -66,6 +70,7 @@ public final class ControllerRole implements AutoCloseable {
   private final NodeAgent agent;
   private final Consensus consensus;
   private final LogCloser.Factory logCloserFactory;
+  private final List<NodeSpec> initialNodes;
   private Supplier<List<NodeSpec>> declaredNodes;
   private final UpgradePlanner upgradePlanner;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
@@ -97,11 +102,12 @@ public final class ControllerRole implements AutoCloseable {
     this.agent = agent;
     this.consensus = consensus;
     this.logCloserFactory = logCloserFactory;
-    List<NodeSpec> initialNodes = List.copyOf(declaredNodes);
+    initialNodes = List.copyOf(declaredNodes);
     this.declaredNodes = () -> initialNodes;
     leaderNetwork = new LeaderNetwork(context.network(), agent::getPeerWithFallback);
     context.network().setHandler(Call.class, this::handleCall);
     context.network().setHandler(ForwardedCall.class, this::handleForwardedCall);
+    context.network().setHandler(GetControllers.class, this::handleControllersQuery);
     new MessageForwarder(
         context.network(), agent.getMetadata(), agent.getControllerClient().getControllerIds());
     context.metrics().addCollector(this::collectMetrics);
@@ -119,9 +125,10 @@ public final class ControllerRole implements AutoCloseable {
     feeds = source;
   }
 
-  /** Returns whether this controller votes, so that another one may be restarted. */
-  public boolean isVoter() {
-    return consensus.isVoter();
+  /** Returns whether this controller votes or has left, so that another one may be restarted. */
+  public boolean isReady() {
+    return consensus.isVoter()
+        || ControllerSet.of(agent.getMetadata()).formerIds().contains(context.node().id());
   }
 
   public boolean isLeader() {
@@ -131,6 +138,13 @@ public final class ControllerRole implements AutoCloseable {
   @Override
   public void close() {
     consensus.close();
+  }
+
+  private void handleControllersQuery(Peer peer, GetControllers query) {
+    ControllerSet controllers = ControllerSet.of(agent.getMetadata());
+    if (controllers.version() > query.knownVersion()) {
+      peer.send(new ControllersUpdate(controllers));
+    }
   }
 
   private void handleForwardedCall(Peer proxy, ForwardedCall message) {
@@ -159,6 +173,7 @@ public final class ControllerRole implements AutoCloseable {
   /** Starts the leader's services, and returns the handler of the nodes' reports. */
   private Consumer<NodeMessages.NodeReport> startServices(LeaderContext leader) {
     new TimelineService(leader);
+    new ControllerSetService(leader, consensus, initialNodes);
     NodeRegistry registry = new NodeRegistry(leader);
     SealProgress progress = new SealProgress(leader);
     ProducerMembership membership = new ProducerMembership(leader, progress, logCloserFactory);
@@ -236,6 +251,11 @@ public final class ControllerRole implements AutoCloseable {
     @Override
     public void restoreSnapshot(byte[] snapshot) {
       stateMachine.restoreSnapshot(snapshot);
+    }
+
+    @Override
+    public ControllerSet getControllerSet() {
+      return ControllerSet.of(stateMachine.getMetadata());
     }
 
     @Override

@@ -149,7 +149,7 @@ public final class NodeAssembly {
 
   /** Returns whether the controllers have registered this start, and a controller votes again. */
   public boolean isReady() {
-    return agent.isReady() && (controller == null || controller.isVoter());
+    return agent.isReady() && (controller == null || controller.isReady());
   }
 
   /** A node that is not ready does not know what it should hold. */

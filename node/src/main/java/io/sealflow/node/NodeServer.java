@@ -133,7 +133,7 @@ public final class NodeServer {
             _ ->
                 new RatisConsensus(
                     context,
-                    cluster.getNodeIds(NodeRole.CONTROLLER),
+                    cluster.nodes(),
                     directory.getPath().resolve("raft"),
                     ReplayedMetadata::new),
             this::compilePipeline,

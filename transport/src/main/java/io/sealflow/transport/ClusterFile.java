@@ -44,7 +44,10 @@ public record ClusterFile(Path path, List<NodeSpec> nodes, Map<String, String> s
           "the cluster file " + path + " does not exist; start a cluster or name its file");
     }
     try (InputStream input = Files.newInputStream(path)) {
-      Object document = new Load(LoadSettings.builder().build()).loadFromInputStream(input);
+      // The parser limits the expanded size instead of the number of aliases.
+      LoadSettings settings =
+          LoadSettings.builder().setMaxAliasesForCollections(Integer.MAX_VALUE).build();
+      Object document = new Load(settings).loadFromInputStream(input);
       return ClusterFileParser.parse(path.toAbsolutePath(), document);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

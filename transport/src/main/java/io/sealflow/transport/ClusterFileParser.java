@@ -5,6 +5,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the YAML document of a {@link ClusterFile}. */
 final class ClusterFileParser {
+  private static final int MAX_VALUE_COUNT = 1_000_000;
   private static final int MAX_PORT = 65_535;
   private static final List<String> NODE_KEYS =
       List.of("id", "name", "zone", "host", "port", "http_port", "roles");
@@ -25,6 +27,7 @@ final class ClusterFileParser {
   private ClusterFileParser() {}
 
   static ClusterFile parse(Path path, @Nullable Object document) {
+    checkValueCount(document);
     Map<String, Object> root = requireMap(document, "the file", List.of("settings", "nodes"));
     Map<String, String> settings = new LinkedHashMap<>();
     requireMap(root.getOrDefault("settings", Map.of()), "settings", List.of())
@@ -49,6 +52,24 @@ final class ClusterFileParser {
       nodes.add(node);
     }
     return new ClusterFile(path, nodes, settings);
+  }
+
+  /** Aliases let a short file stand for any number of values, or for a cycle. */
+  private static void checkValueCount(@Nullable Object document) {
+    List<@Nullable Object> values = new ArrayList<>();
+    values.add(document);
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index) instanceof Map<?, ?> map) {
+        values.addAll(map.values());
+      } else if (values.get(index) instanceof Collection<?> items) {
+        values.addAll(items);
+      }
+      if (values.size() > MAX_VALUE_COUNT) {
+        throw new IllegalArgumentException(
+            "the file has more than %d values once its aliases are expanded"
+                .formatted(MAX_VALUE_COUNT));
+      }
+    }
   }
 
   private static NodeSpec parseNode(@Nullable Object entry, String location) {

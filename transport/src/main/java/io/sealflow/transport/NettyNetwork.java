@@ -128,6 +128,7 @@ public final class NettyNetwork implements Network {
   }
 
   /** Sets the registered address of a node, which is dialed if that of the cluster file fails. */
+  @Override
   public void addNode(NodeSpec node) {
     addresses.addRegisteredNode(node);
   }

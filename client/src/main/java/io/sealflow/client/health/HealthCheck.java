@@ -10,6 +10,7 @@ import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.RestartAdvice;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ public final class HealthCheck {
       nodes.add(
           new ClusterHealth.Node(
               spec,
-              getState(node, answers.get(spec.id())),
+              getState(node, answers.get(spec.id()), status),
               spec.id() == status.leaderId(),
               node.shardCount(),
               node.segmentCount()));
@@ -141,12 +142,26 @@ public final class HealthCheck {
     return nodes;
   }
 
-  private static NodeState getState(ClusterStatus.Node node, @Nullable NodeStatus answer) {
-    // A drain does not move a controller's copy of the metadata.
-    boolean lacksMetadata =
-        node.record().hasRole(NodeRole.CONTROLLER) && (answer == null || answer.isRepairing());
+  /** A node that also stores data counts as drained while it must remain a controller. */
+  private static boolean isLeavingController(ClusterStatus.Node node, ClusterStatus status) {
+    long remainingCount =
+        status.nodes().stream()
+            .filter(other -> other.controller() && !other.record().draining())
+            .count();
+    boolean storesData =
+        node.record().hasRole(NodeRole.WORKER) || node.record().hasRole(NodeRole.INGEST);
+    return node.controller()
+        && (!storesData || remainingCount >= ControllerSet.MIN_REMAINING_COUNT);
+  }
+
+  private static NodeState getState(
+      ClusterStatus.Node node, @Nullable NodeStatus answer, ClusterStatus status) {
+    // A controller that has not left yet is still needed, also if it is down.
+    boolean lacksMetadata = node.controller() && (answer == null || answer.isRepairing());
     if (node.record().draining() && !lacksMetadata) {
-      return node.shardCount() + node.segmentCount() == 0 ? NodeState.DRAINED : NodeState.DRAINING;
+      return node.shardCount() + node.segmentCount() == 0 && !isLeavingController(node, status)
+          ? NodeState.DRAINED
+          : NodeState.DRAINING;
     }
     if (answer == null) {
       return node.record().live() ? NodeState.UNKNOWN : NodeState.DOWN;

@@ -23,6 +23,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataScope;
@@ -103,6 +104,9 @@ public final class NodeAgent {
         .getMetadata()
         .addListener(_ -> identityStore.advancePosition(HistoryPosition.getLatest(getMetadata())));
     follower.getMetadata().addListener(tree::handleChange);
+    follower
+        .getMetadata()
+        .addListener(_ -> controllers.setControllers(ControllerSet.of(getMetadata())));
     server = new MetadataServer(loop, network, follower);
     progressReporter = new ProgressReporter(loop, follower.getMetadata(), List::of);
     shardReporter = new ShardReporter(loop, List::of);

@@ -21,6 +21,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.util.Comparator;
@@ -140,6 +141,9 @@ public final class NodeRegistry {
     NodeRecord node = metadata.getNode(spec.id());
     Predicate<NodeRole> isDropped =
         role -> node != null && node.hasRole(role) && !spec.roles().contains(role);
+    if (isDropped.test(NodeRole.CONTROLLER) && ControllerSet.of(metadata).contains(spec.id())) {
+      return NodeRole.CONTROLLER;
+    }
     if (isDropped.test(NodeRole.WORKER)
         && metadata.getShardPlacements().stream()
             .anyMatch(placement -> placement.getStoringNodes().contains(spec.id()))) {

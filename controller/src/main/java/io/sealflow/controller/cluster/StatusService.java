@@ -16,6 +16,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class StatusService {
   private Stream<String> describeAbsentNodes() {
     return Stream.concat(
         metadata.getNodes().stream()
-            .filter(node -> !node.live() && (!node.draining() || node.hasRole(NodeRole.CONTROLLER)))
+            .filter(node -> !node.live() && (!node.draining() || isController(node)))
             .map(node -> node.spec().name())
             .map(
                 name ->
@@ -74,6 +75,10 @@ public final class StatusService {
                 node ->
                     node.name()
                         + " has never joined. Start it, or remove it from the cluster file."));
+  }
+
+  private boolean isController(NodeRecord node) {
+    return ControllerSet.of(metadata).contains(node.spec().id());
   }
 
   private Stream<String> describeMissingQuorum() {
@@ -106,7 +111,10 @@ public final class StatusService {
       int nodeId = node.spec().id();
       nodes.add(
           new ClusterStatus.Node(
-              node, shardCounts.getOrDefault(nodeId, 0), segmentCounts.getOrDefault(nodeId, 0)));
+              node,
+              shardCounts.getOrDefault(nodeId, 0),
+              segmentCounts.getOrDefault(nodeId, 0),
+              isController(node)));
     }
     return new ClusterStatus(
         leaderId,

@@ -1,7 +1,10 @@
 package io.sealflow.controller.consensus;
 
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.HistorySummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A replicated sequence of commands. All calls, in both directions, are on the event loop. */
 public interface Consensus extends AutoCloseable {
@@ -15,6 +18,9 @@ public interface Consensus extends AutoCloseable {
 
     /** Advances the state to a snapshot of any member. */
     void restoreSnapshot(byte[] snapshot);
+
+    /** Returns the controllers after the applied commands, or {@link ControllerSet#UNKNOWN}. */
+    ControllerSet getControllerSet();
   }
 
   /** A separate state into which a stored log is replayed, including its uncommitted commands. */
@@ -36,6 +42,9 @@ public interface Consensus extends AutoCloseable {
     void onLeadershipLost();
   }
 
+  /** The nodes that vote, and those of them that answer the leader. */
+  record VoterStatus(List<Integer> nodeIds, List<Integer> responsiveIds) {}
+
   int NO_LEADER = -1;
 
   int MAX_COMMAND_BYTES = 16 << 20;
@@ -53,6 +62,9 @@ public interface Consensus extends AutoCloseable {
 
   /** Returns whether this member has caught up, so that the group tolerates a further failure. */
   boolean isVoter();
+
+  /** Returns null unless this member leads, and no change of the voters is under way. */
+  @Nullable VoterStatus getVoterStatus();
 
   @Override
   void close();

@@ -121,6 +121,13 @@ public final class InMemoryConsensusGroup {
     }
 
     @Override
+    public VoterStatus getVoterStatus() {
+      return new VoterStatus(
+          List.copyOf(members.keySet()),
+          members.values().stream().filter(this::isReachable).map(other -> other.nodeId).toList());
+    }
+
+    @Override
     public void close() {
       if (timer != null) {
         timer.cancel();

@@ -58,9 +58,14 @@ final class ControllerLinks {
 
   ControllerLinks(NodeContext context, List<Integer> controllerIds) {
     this.context = context;
+    setControllers(controllerIds);
+  }
+
+  void setControllers(List<Integer> controllerIds) {
+    links.keySet().retainAll(controllerIds);
     controllerIds.stream()
         .filter(nodeId -> nodeId != context.node().id())
-        .forEach(nodeId -> links.put(nodeId, new Link()));
+        .forEach(nodeId -> links.computeIfAbsent(nodeId, _ -> new Link()));
   }
 
   void start() {

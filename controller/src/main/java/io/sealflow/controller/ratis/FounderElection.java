@@ -36,6 +36,10 @@ final class FounderElection {
     return founderId;
   }
 
+  SessionState getFounder() {
+    return getState(founderId);
+  }
+
   long getHighestGeneration() {
     return states.keySet().stream()
         .mapToLong(nodeId -> getDisk(nodeId).highestGeneration())
@@ -51,7 +55,7 @@ final class FounderElection {
   /** Returns why {@code node} must stop without changing its log, or null. */
   @Nullable String findRefusal(NodeSpec node) {
     if (!states.containsKey(node.id())) {
-      // The last two voters found the group alone. Its leader checks this disk at the registration.
+      // The group is founded without this node. Its leader checks this disk at the registration.
       return null;
     }
     List<DiskSummary> disks = states.keySet().stream().map(this::getDisk).toList();

@@ -2,6 +2,7 @@ package io.sealflow.controller.ratis;
 
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.ratis.RatisMessages.Position;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.HistorySummary;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -48,6 +49,10 @@ final class LogReplay {
     return commandCount == originCommandCount
         ? origin
         : new Position(generation, lastEntry.getTerm(), lastEntry.getIndex());
+  }
+
+  ControllerSet getControllerSet() {
+    return state.getControllerSet();
   }
 
   HistorySummary getHistorySummary() {

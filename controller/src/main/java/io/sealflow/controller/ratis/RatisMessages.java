@@ -1,5 +1,6 @@
 package io.sealflow.controller.ratis;
 
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.wire.Message;
@@ -56,7 +57,11 @@ public final class RatisMessages implements MessageCatalog {
    *
    * @param founderSession tells apart the generations of two founders that raced
    */
-  public record Generation(long number, long founderSession) {}
+  public record Generation(long number, long founderSession) {
+    boolean isFoundedBy(SessionId id) {
+      return founderSession == id.session();
+    }
+  }
 
   /**
    * How far a stored log reaches. Within one history, a greater position includes all that a lesser
@@ -84,6 +89,8 @@ public final class RatisMessages implements MessageCatalog {
    * The state of a controller's session, which is one Ratis peer id.
    *
    * @param disk set only while the session waits; a session never waits a second time
+   * @param controllers those of the stored log while the session waits, the committed ones while it
+   *     leads, and otherwise the newest known; those of the cluster file if there are none
    * @param accepted whether a leader has accepted {@code identity} since the process started
    * @param partnerId set only while the session waits, if this process was one of the only two
    *     voters of the last group and so holds all committed commands; the other voter's node
@@ -94,6 +101,7 @@ public final class RatisMessages implements MessageCatalog {
   public record SessionState(
       long session,
       @Nullable DiskSummary disk,
+      ControllerSet controllers,
       DiskIdentity identity,
       boolean accepted,
       @Nullable Integer partnerId,

@@ -20,8 +20,10 @@ import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -65,8 +67,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private volatile long snapshotBytes;
   private volatile boolean isPaused;
   private @Nullable History undeliveredHistory;
-  private volatile RaftConfigurationProto configuration =
-      RaftConfigurationProto.getDefaultInstance();
+  private volatile Voters committedVoters = Voters.NONE;
 
   RatisStateMachine(
       Path root, CommandDelivery delivery, Observer observer, @Nullable History foundingHistory) {
@@ -76,9 +77,14 @@ final class RatisStateMachine extends BaseStateMachine {
     this.foundingHistory = foundingHistory;
   }
 
-  /** Returns the last configuration that is known to be committed. */
-  RaftConfigurationProto getConfiguration() {
-    return configuration;
+  Voters getCommittedVoters() {
+    return committedVoters;
+  }
+
+  /** Delivers the history and all committed commands; called on the event loop. */
+  void deliverCommands() {
+    deliverHistory();
+    delivery.runDeliveries();
   }
 
   /** Returns true once each time the commands since the last snapshot exceed their byte limit. */
@@ -165,7 +171,7 @@ final class RatisStateMachine extends BaseStateMachine {
    * Delivers the snapshot from which the session started. A founding history may end in commands
    * that were never committed, so it is held back until its generation has formed.
    */
-  synchronized void deliverHistory() {
+  private synchronized void deliverHistory() {
     if (undeliveredHistory != null) {
       delivery.addHistory(undeliveredHistory);
       undeliveredHistory = null;
@@ -226,8 +232,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto committed) {
-    configuration = committed;
+    committedVoters =
+        new Voters(parsePeers(committed.getPeersList()), parsePeers(committed.getOldPeersList()));
     observer.onRoleChange();
+  }
+
+  private static List<SessionId> parsePeers(List<RaftPeerProto> peers) {
+    return SessionId.parseAll(peers.stream().map(peer -> RaftPeerId.valueOf(peer.getId())));
   }
 
   @Override

@@ -4,15 +4,26 @@ import io.sealflow.controller.ratis.RatisMessages.GetSessionState;
 import io.sealflow.controller.ratis.RatisMessages.SessionState;
 import io.sealflow.controller.ratis.RatisMessages.SessionStateReply;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.metadata.ControllerSet;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the controllers' states in rounds, and draws the conclusions that need all participants.
- * Those are all controllers, or the last group's only two voters if one of them has kept running.
+ * Those are the last group's only two voters if one of them has kept running, and otherwise all
+ * members that the most advanced log names.
+ *
+ * <p>If that log lacked a committed command, the voters of the first such command would be among
+ * its members, and one of them would have a more advanced log. Declared controllers that the log
+ * does not know participate too, because the log may be from before their addition.
  */
 final class RestartPoll {
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(2);
@@ -24,13 +35,15 @@ final class RestartPoll {
     void onMajorityLost();
 
     /** All participants were waiting at one instant, and this one has the most advanced log. */
-    void onElectedFounder(long generationNumber, List<SessionId> participants);
+    void onElectedFounder(long generationNumber, List<SessionId> voters);
   }
 
   private final NodeContext context;
-  private final List<Integer> controllerIds;
+  private final List<Integer> declaredIds;
+  private final Set<Integer> queriedIds = new TreeSet<>();
   private final ControllerLinks links;
   private final Listener listener;
+  private ControllerSet controllers = ControllerSet.UNKNOWN;
   private Map<Integer, SessionState> states = new TreeMap<>();
   private Map<Integer, SessionState> previousStates = Map.of();
   private long round;
@@ -38,11 +51,12 @@ final class RestartPoll {
   private long leaderlessSinceNanos;
 
   RestartPoll(
-      NodeContext context, List<Integer> controllerIds, ControllerLinks links, Listener listener) {
+      NodeContext context, List<Integer> declaredIds, ControllerLinks links, Listener listener) {
     this.links = links;
     this.context = context;
-    this.controllerIds = controllerIds;
+    this.declaredIds = declaredIds;
     this.listener = listener;
+    queriedIds.addAll(declaredIds);
     reset();
   }
 
@@ -55,7 +69,7 @@ final class RestartPoll {
 
   /** Returns the controllers that answered neither in this round nor in the one before. */
   List<Integer> getAbsentControllers() {
-    return controllerIds.stream()
+    return getExpectedIds(controllers).stream()
         .filter(
             id ->
                 id != context.node().id()
@@ -64,13 +78,23 @@ final class RestartPoll {
         .toList();
   }
 
+  ControllerSet getNewestControllers() {
+    return controllers;
+  }
+
+  /** Returns whether the newest known set of controllers has removed this node. */
+  boolean isFormerMember() {
+    return controllers.formerIds().contains(context.node().id());
+  }
+
   /** Asks all controllers, so that a joining session follows its leader while another is absent. */
   void pollControllers(SessionState localState) {
     if (context.loop().getMonotonicNanos() - roundStartNanos
         > links.scaleTimeout(ROUND_TIMEOUT).toNanos()) {
       reset();
     }
-    for (int nodeId : controllerIds) {
+    queriedIds.addAll(localState.controllers().getMemberIds());
+    for (int nodeId : queriedIds) {
       if (nodeId != context.node().id()) {
         context.network().getPeer(nodeId).send(new GetSessionState(round, localState.session()));
       }
@@ -88,10 +112,14 @@ final class RestartPoll {
       return;
     }
     states.put(nodeId, reply.state());
-    List<Integer> participantIds = getParticipantIds();
+    ControllerSet selected = selectControllers();
+    learnControllers(selected);
+    List<Integer> pairIds = findPairIds();
+    List<Integer> participantIds = pairIds == null ? getExpectedIds(selected) : pairIds;
     if (!states.keySet().containsAll(participantIds)) {
       return;
     }
+    List<Integer> voterIds = pairIds == null ? selected.getMemberIds() : pairIds;
     states.keySet().retainAll(participantIds);
     boolean isRepeated = states.equals(previousStates);
     previousStates = states;
@@ -102,35 +130,66 @@ final class RestartPoll {
     } else if (all.stream().allMatch(state -> state.disk() != null)) {
       // A session that waited in two successive rounds also waited at the instant between them.
       if (isRepeated) {
-        electFounder();
+        electFounder(voterIds, pairIds != null);
       }
-    } else if (all.stream().filter(SessionState::voter).count() <= all.size() / 2
+    } else if (all.stream().filter(SessionState::voter).count() <= voterIds.size() / 2
         || roundStartNanos - leaderlessSinceNanos
             > links.scaleTimeout(LEADERLESS_TIMEOUT).toNanos()) {
       listener.onMajorityLost();
     }
   }
 
-  private List<Integer> getParticipantIds() {
+  /** Returns the set of the most advanced stored log, unless a running session has a newer one. */
+  private ControllerSet selectControllers() {
+    Map<Integer, SessionState> waiting = new TreeMap<>(states);
+    waiting.values().removeIf(state -> state.disk() == null);
+    Stream<SessionState> best =
+        waiting.isEmpty() ? Stream.empty() : Stream.of(new FounderElection(waiting).getFounder());
+    return Stream.concat(best, states.values().stream().filter(state -> state.disk() == null))
+        .map(SessionState::controllers)
+        .max(Comparator.comparingInt(ControllerSet::version))
+        .orElseThrow();
+  }
+
+  private void learnControllers(ControllerSet selected) {
+    queriedIds.addAll(selected.getMemberIds());
+    if (selected.version() >= controllers.version() && !selected.equals(controllers)) {
+      controllers = selected;
+      selected.members().forEach(context.network()::addNode);
+    }
+  }
+
+  private List<Integer> getExpectedIds(ControllerSet set) {
+    return Stream.concat(set.getMemberIds().stream(), declaredIds.stream())
+        .filter(nodeId -> !set.formerIds().contains(nodeId))
+        .distinct()
+        .toList();
+  }
+
+  private @Nullable List<Integer> findPairIds() {
     for (Map.Entry<Integer, SessionState> entry : states.entrySet()) {
       Integer partnerId = entry.getValue().partnerId();
       if (partnerId != null) {
         return List.of(entry.getKey(), partnerId);
       }
     }
-    return controllerIds;
+    return null;
   }
 
-  private void electFounder() {
-    FounderElection election = new FounderElection(previousStates);
+  private void electFounder(List<Integer> voterIds, boolean isPair) {
+    Map<Integer, SessionState> voters = new TreeMap<>(previousStates);
+    voters.keySet().retainAll(voterIds);
+    FounderElection election = new FounderElection(voters);
     String refusal = election.findRefusal(context.node());
     if (refusal != null) {
       throw new IllegalStateException(refusal);
     }
-    if (election.getFounderId() == context.node().id() && election.containsAllDisks()) {
+    if (election.getFounderId() == context.node().id()
+        && election.containsAllDisks()
+        && (isPair || election.getFounder().controllers().getMemberIds().equals(voterIds))) {
       listener.onElectedFounder(
           election.getHighestGeneration() + 1,
-          previousStates.entrySet().stream()
+          voters.entrySet().stream()
               .map(entry -> new SessionId(entry.getKey(), entry.getValue().session()))
               .toList());
     }

@@ -1,6 +1,7 @@
 package io.sealflow.controller.store;
 
 import io.sealflow.controller.consensus.Consensus;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.HistorySummary;
 
 /** The metadata that results from a controller's stored log. */
@@ -20,6 +21,11 @@ public final class ReplayedMetadata implements Consensus.ReplayedState {
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     stateMachine.restoreSnapshot(snapshot);
+  }
+
+  @Override
+  public ControllerSet getControllerSet() {
+    return ControllerSet.of(stateMachine.getMetadata());
   }
 
   @Override

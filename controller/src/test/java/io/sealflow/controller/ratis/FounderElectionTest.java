@@ -3,6 +3,7 @@ package io.sealflow.controller.ratis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.simulator.Simulation;
@@ -22,7 +23,15 @@ class FounderElectionTest {
             new RatisMessages.Position(1, 1, 1), 1, false, new HistorySummary(1, List.of()));
     RatisMessages.SessionState state =
         new RatisMessages.SessionState(
-            1, disk, DiskIdentity.EMPTY, false, null, false, null, List.of());
+            1,
+            disk,
+            ControllerSet.UNKNOWN,
+            DiskIdentity.EMPTY,
+            false,
+            null,
+            false,
+            null,
+            List.of());
     FounderElection election = new FounderElection(new TreeMap<>(Map.of(0, state, 1, state)));
 
     assertThat(election.findRefusal(Simulation.createNodeSpec(2, NodeRole.CONTROLLER))).isNull();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -201,6 +202,19 @@ class RatisRecoveryTest extends RatisGroupFixture {
         .allMatch(file -> file.toFile().length() < commandBytes);
   }
 
+  @Test
+  void aFewLargeCommandsDoNotAccumulateInTheLog() {
+    int commandBytes = 8 << 20;
+    while ((long) acknowledged.size() * commandBytes < 7 * RatisSettings.SNAPSHOT_LOG_BYTES) {
+      if (group.get(findLeader()).proposeValue(nextValue++, commandBytes).join()) {
+        acknowledged.add(nextValue - 1);
+      }
+    }
+    verifyAllNodes();
+
+    waitUntil(() -> getLogBytes(0) < 4 * RatisSettings.SNAPSHOT_LOG_BYTES);
+  }
+
   /**
    * Saves a disk of node 2 from a later generation, and returns its identity. The group continues
    * from an earlier backup, or from empty disks if {@code isOtherCluster}.
@@ -236,6 +250,14 @@ class RatisRecoveryTest extends RatisGroupFixture {
     copyTree(directory.resolve("abandoned"), getDirectory(2));
     identities.put(2, identity);
     return listFiles(2, ".*");
+  }
+
+  private long getLogBytes(int nodeId) {
+    try {
+      return listFiles(nodeId, "log_.*").stream().mapToLong(file -> file.toFile().length()).sum();
+    } catch (IOException | UncheckedIOException purged) {
+      return Long.MAX_VALUE;
+    }
   }
 
   private Throwable waitForFailure() {

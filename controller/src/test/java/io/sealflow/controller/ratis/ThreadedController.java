@@ -31,6 +31,7 @@ final class ThreadedController extends ValueState
   private final Map<Integer, ThreadedController> group;
   private final Map<Class<?>, BiConsumer<Peer, Message>> handlers = new HashMap<>();
   private final NettyEventLoop loop;
+  private final RatisHost host;
   private final RatisConsensus consensus;
   private final DiskIdentity identity;
   private final Map<Long, CompletableFuture<Boolean>> proposals = new HashMap<>();
@@ -55,7 +56,14 @@ final class ThreadedController extends ValueState
         new NodeContext(
             Simulation.createNodeSpec(nodeId, NodeRole.CONTROLLER), 1, loop, this, null, _ -> {});
     try {
-      consensus = new RatisConsensus(context, nodeIds, directory, ValueState::new);
+      host = new RatisHost(context, directory, ValueState::new);
+      consensus =
+          new RatisConsensus(
+              context,
+              nodeIds.stream()
+                  .map(id -> Simulation.createNodeSpec(id, NodeRole.CONTROLLER))
+                  .toList(),
+              host);
     } catch (RuntimeException failure) {
       loop.close();
       throw failure;
@@ -101,11 +109,11 @@ final class ThreadedController extends ValueState
   }
 
   void stallDiskUntil(CompletableFuture<?> recovery) {
-    consensus.setLogSyncListener(recovery::join);
+    host.setLogSyncListener(recovery::join);
   }
 
   void setSyncDelay(Duration delay) {
-    consensus.setLogSyncListener(
+    host.setLogSyncListener(
         () ->
             new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, delay.toMillis(), TimeUnit.MILLISECONDS)

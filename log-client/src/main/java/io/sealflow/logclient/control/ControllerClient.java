@@ -7,6 +7,8 @@ import io.sealflow.protocol.control.CallMessages.CallFailure;
 import io.sealflow.protocol.control.CallMessages.CallPending;
 import io.sealflow.protocol.control.CallMessages.CallReply;
 import io.sealflow.protocol.control.CallMessages.CallStamp;
+import io.sealflow.protocol.control.CallMessages.ControllersUpdate;
+import io.sealflow.protocol.control.CallMessages.GetControllers;
 import io.sealflow.protocol.control.CallMessages.NotLeader;
 import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
@@ -14,10 +16,13 @@ import io.sealflow.protocol.control.ForwardingMessages.ForwardedMessage;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +46,8 @@ public final class ControllerClient {
   private final CallRouter router;
   private Predicate<ForwardedMessage> forwardedMessageFilter = envelope -> true;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private int controllerSetVersion;
+  private int refreshCount;
   private int leaderId;
   private CallStamp latestStamp = CallStamp.NONE;
 
@@ -50,7 +57,7 @@ public final class ControllerClient {
     }
     this.loop = loop;
     this.network = network;
-    this.controllerIds = List.copyOf(controllerIds);
+    this.controllerIds = new ArrayList<>(controllerIds);
     leaderId = controllerIds.get(0);
     router = new CallRouter(network, this.controllerIds);
     ForwardedPeer.registerHandler(network, envelope -> forwardedMessageFilter.test(envelope));
@@ -59,6 +66,8 @@ public final class ControllerClient {
     setAnswerHandler(NotLeader.class, this::handleNotLeader);
     setAnswerHandler(CallPending.class, this::handlePending);
     setAnswerHandler(StaleStamp.class, this::handleStaleStamp);
+    network.setHandler(
+        ControllersUpdate.class, (peer, update) -> setControllers(update.controllers()));
   }
 
   /**
@@ -76,8 +85,29 @@ public final class ControllerClient {
     return call;
   }
 
+  /** Returns a view that follows the changes of the set of controllers. */
   public List<Integer> getControllerIds() {
-    return controllerIds;
+    return Collections.unmodifiableList(controllerIds);
+  }
+
+  /** Calls the members of {@code controllers} from now on, unless a newer set is known. */
+  public void setControllers(ControllerSet controllers) {
+    if (controllers.version() <= controllerSetVersion) {
+      return;
+    }
+    controllerSetVersion = controllers.version();
+    controllers.members().forEach(network::addNode);
+    controllerIds.clear();
+    controllerIds.addAll(controllers.getMemberIds());
+    if (!controllerIds.contains(leaderId)) {
+      setLeader(controllerIds.get(0));
+    }
+  }
+
+  /** Asks the next controller in turn whether the set of controllers has changed. */
+  public void refreshControllers() {
+    int nodeId = controllerIds.get(Math.floorMod(refreshCount++, controllerIds.size()));
+    network.getPeer(nodeId).send(new GetControllers(controllerSetVersion));
   }
 
   /** Drops the forwarded messages and answers for which {@code filter} returns false. */
@@ -139,6 +169,8 @@ public final class ControllerClient {
       leaderId = message.leaderId();
       router.recordLeaderHint(peer.getNodeId(), leaderId);
     } else {
+      // The leader may be a controller that was added, or the sender one that was removed.
+      peer.send(new GetControllers(controllerSetVersion));
       skipController(call.targetId);
     }
     call.scheduleSend(hasHint && call.sendCount == 1 ? Duration.ZERO : call.getPollDelay());

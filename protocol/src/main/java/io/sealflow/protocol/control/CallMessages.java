@@ -1,5 +1,6 @@
 package io.sealflow.protocol.control;
 
+import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -51,4 +52,16 @@ public final class CallMessages implements MessageCatalog {
   /** Refuses a copy of a call. A caller that still waits repeats it with {@code current}. */
   @MessageType(id = 205)
   public record StaleStamp(long callId, CallStamp refused, CallStamp current) implements Message {}
+
+  /**
+   * Asks any controller for its {@link ControllerSet}, if that is newer than {@code knownVersion}.
+   */
+  @MessageType(
+      id = 255,
+      senders = {Role.PRODUCER, Role.CONSUMER})
+  public record GetControllers(int knownVersion) implements Message {}
+
+  /** Answers {@link GetControllers}. */
+  @MessageType(id = 256)
+  public record ControllersUpdate(ControllerSet controllers) implements Message {}
 }

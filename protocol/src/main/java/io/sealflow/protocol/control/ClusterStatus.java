@@ -46,8 +46,12 @@ public record ClusterStatus(
         && deployment.topology().sinks().stream().anyMatch(sink -> !sink.outputs().isEmpty());
   }
 
-  /** A node and what it holds. A draining node that holds nothing can be switched off. */
-  public record Node(NodeRecord record, int shardCount, int segmentCount) {}
+  /**
+   * A node and what it holds. A draining node that holds nothing can be switched off.
+   *
+   * @param controller whether the node is a member of the set of controllers
+   */
+  public record Node(NodeRecord record, int shardCount, int segmentCount, boolean controller) {}
 
   /**
    * The progress of a source.

@@ -14,6 +14,9 @@ public interface Network {
   /** Returns the peer for a node of the cluster; connects and reconnects on demand. */
   Peer getPeer(int nodeId);
 
+  /** Makes known the address of a node that the cluster file may lack. */
+  default void addNode(NodeSpec node) {}
+
   /** Sets the only handler of {@code type}. A message without a handler is dropped. */
   <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler);
 

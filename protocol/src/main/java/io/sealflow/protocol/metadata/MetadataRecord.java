@@ -32,6 +32,7 @@ public sealed interface MetadataRecord
         ArchivedMarkPage,
         ProducerOpening,
         HeldSources,
-        ReleasedCursorAcceptance {
+        ReleasedCursorAcceptance,
+        ControllerSet {
   RecordKey getKey();
 }

@@ -33,6 +33,7 @@ public enum MetadataScope {
           DIGEST_ARCHIVE,
           RELEASED_LOG_ENDS,
           RELEASED_CURSOR_ACCEPTANCE,
+          CONTROLLER_SET,
           ARCHIVED_MARK_PAGE,
           POISON_DECISIONS,
           REPLACEMENT,

@@ -36,7 +36,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     ARCHIVED_MARK_PAGE,
     PRODUCER_OPENING,
     HELD_SOURCES,
-    RELEASED_CURSOR_ACCEPTANCE
+    RELEASED_CURSOR_ACCEPTANCE,
+    CONTROLLER_SET
   }
 
   private static final Comparator<RecordKey> ORDER =
