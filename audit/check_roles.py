@@ -33,7 +33,7 @@ CONCURRENT_COMMAND_COUNT = 4
 
 
 def check_authentication(deployment: Deployment) -> Iterator[str]:
-    """A client without a certificate, or with that of another cluster, gets a TLS alert on both ports."""
+    """A client without a certificate, or with that of another cluster, gets no answer on either port."""
     other_cluster = Cluster(deployment.product, deployment.directory / "other", Layout(MINIMAL_NODE_COUNTS))
     own_directory = deployment.cluster.file.parent / "credentials"
     for credential in (None, other_cluster.file.parent / "credentials" / "admin.pem"):

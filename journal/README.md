@@ -24,6 +24,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Bounds in bytes for large records](large-records.md)
 - [Safe defaults](safe-defaults.md)
 - [One model of health, and credentials that can be withdrawn](health-and-credentials.md)
+- [Credentials that are limited to sinks](sink-credentials.md)
 
 ## Logs and transport
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,16 @@ final class CredentialsCommand implements Callable<Integer> {
 
   @Option(
       names = "--name",
-      description = "The holder. For a producer: SOURCE/PRODUCER, SOURCE/* or * (required).")
+      description =
+          "The holder, who owns its subscriptions. For a producer: SOURCE/PRODUCER, SOURCE/* or * (required).")
   private @Nullable String name;
+
+  @Option(
+      names = "--sink",
+      paramLabel = "NAME",
+      split = ",",
+      description = "For a consumer: read only these sinks, and neither status nor metrics.")
+  private List<String> sinks = List.of();
 
   @Option(names = "--output", paramLabel = "FILE", description = "Default: credentials/ROLE.pem.")
   private @Nullable Path outputFile;
@@ -53,6 +62,10 @@ final class CredentialsCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "a producer needs --name SOURCE/PRODUCER, 'SOURCE/*' or '*'");
     }
+    if (!sinks.isEmpty() && (role != Principal.Role.CONSUMER || sinks.contains(""))) {
+      throw new CommandException(
+          ExitStatus.USAGE, "--sink needs --role consumer and a sink's name");
+    }
     ClusterFile cluster = ClusterFile.read(clusterOptions.getClusterPath());
     CertificateAuthority.createClusterCredentials(cluster);
     if (role == null) {
@@ -67,11 +80,17 @@ final class CredentialsCommand implements Callable<Integer> {
     }
     CertificateAuthority.issueCredential(
         cluster,
-        new Principal(role, name != null ? name : roleName),
+        new Principal(
+            role, name != null ? name : getDefaultName(roleName, file), List.copyOf(sinks)),
         validity,
         ClusterRevocations.fetchForIssuer(cluster),
         file);
     spec.commandLine().getOut().println(file);
     return ExitStatus.SUCCESS;
+  }
+
+  /** Credentials of one name share their subscriptions, which a limited one must not by default. */
+  private String getDefaultName(String roleName, Path file) {
+    return sinks.isEmpty() ? roleName : file.getFileName() + ":" + String.join(",", sinks);
   }
 }

@@ -43,6 +43,7 @@ import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.Principal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -333,12 +334,16 @@ public final class AdminClient {
 
   /** Deletes a subscription, so that the sink is no longer retained for it. */
   public CompletableFuture<Done> deleteSubscription(String sink, String name) {
-    return sendCall(new DeleteSubscription(sink, name, null));
+    return sendCall(new DeleteSubscription(sink, name, null, null));
   }
 
-  /** Fails with UNAVAILABLE unless {@code deletionToken} is that of {@link #getLastDeletion}. */
-  public CompletableFuture<Done> deleteSubscription(String sink, String name, long deletionToken) {
-    return sendCall(new DeleteSubscription(sink, name, deletionToken));
+  /**
+   * For a gateway. Fails with UNAVAILABLE unless {@code deletionToken} is that of {@link
+   * #getLastDeletion}.
+   */
+  public CompletableFuture<Done> deleteSubscription(
+      String sink, String name, long deletionToken, Principal delegator) {
+    return sendCall(new DeleteSubscription(sink, name, deletionToken, delegator));
   }
 
   /** Lets the cursors of release 0.1.0 continue. One from before a restore would skip records. */

@@ -169,12 +169,14 @@ public final class SealflowClient implements AutoCloseable {
   public CompletableFuture<SinkConsumer> openConsumer(
       ConsumerOptions options, SubscriptionCreation creation) {
     // Nodes close the connection of such a reader without a reply, which looks like an outage.
-    if (principal != null && !principal.hasRole(Principal.Role.CONSUMER)) {
+    if (principal != null && !principal.canReadSink(options.sink())) {
       return CompletableFuture.failedFuture(
           new ControlException(
               ControlException.Code.PERMISSION_DENIED,
-              "the role %s may not read the sink '%s'"
-                  .formatted(principal.role(), options.sink())));
+              "%s may not read the sink '%s'"
+                  .formatted(
+                      principal.isLimitedToSinks() ? principal : "the role " + principal.role(),
+                      options.sink())));
     }
     return consumerCalls.trackResult(
         submit(() -> getService(SinkConsumers.class, this::createConsumers))
@@ -193,9 +195,7 @@ public final class SealflowClient implements AutoCloseable {
    */
   public ClusterMetadata getMetadata() {
     MetadataScope scope =
-        principal == null || principal.hasRole(Principal.Role.CONSUMER)
-            ? MetadataScope.READER
-            : MetadataScope.WRITER;
+        principal == null ? MetadataScope.READER : MetadataScope.ofClient(principal);
     return getService(
             MetadataFollower.class,
             () -> {

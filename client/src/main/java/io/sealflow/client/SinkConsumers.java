@@ -173,7 +173,11 @@ public final class SinkConsumers {
           () ->
               controllers.call(
                   new GetSubscription(
-                      sink, name, expiry == null && creation.isAllowed(), creation.deletionToken()),
+                      sink,
+                      name,
+                      expiry == null && creation.isAllowed(),
+                      creation.deletionToken(),
+                      creation.delegator()),
                   options.timeout(),
                   subscription ->
                       committer.complete(
@@ -182,6 +186,7 @@ public final class SinkConsumers {
                               pendingCommits,
                               loop.getRandom().nextLong(),
                               subscription,
+                              creation.delegator(),
                               options.timeout())),
                   failure ->
                       committer.completeExceptionally(

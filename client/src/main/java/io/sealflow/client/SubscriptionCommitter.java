@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.PendingCommits;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.SinkSubscription;
+import io.sealflow.protocol.wire.Principal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ final class SubscriptionCommitter {
   private final ControllerClient controllers;
 
   private final SinkSubscription opened;
+  private final @Nullable Principal delegator;
   private final Duration timeout;
   private final PendingCommits pendingCommits;
   private final long committerId;
@@ -33,11 +35,13 @@ final class SubscriptionCommitter {
       PendingCommits pendingCommits,
       long committerId,
       SinkSubscription opened,
+      @Nullable Principal delegator,
       Duration timeout) {
     this.controllers = controllers;
     this.pendingCommits = pendingCommits;
     this.committerId = committerId;
     this.opened = opened;
+    this.delegator = delegator;
     this.timeout = timeout;
     lastRevision = opened.revision();
     predecessor = opened.getCommitId();
@@ -77,7 +81,8 @@ final class SubscriptionCommitter {
             positions,
             cursor.toString().getBytes(StandardCharsets.UTF_8),
             committerId);
-    CommitSubscription request = new CommitSubscription(proposed, predecessor, cursor.getHistory());
+    CommitSubscription request =
+        new CommitSubscription(proposed, predecessor, cursor.getHistory(), delegator);
     Runnable endCommit = pendingCommits.beginCommit(opened.name());
     controllers.call(
         request,

@@ -237,6 +237,33 @@ class TruncationTest {
   }
 
   @Test
+  void aSubscriptionOfALimitedConsumerKeepsRecordsButDeletesNone() {
+    start(1, Sink.UNTIL_CONSUMED);
+    outputOffset = 100;
+    Principal limited = new Principal(Principal.Role.CONSUMER, "limited", List.of(SINK));
+    SinkSubscription opened =
+        cluster.call(
+            Principal.Role.ADMIN, new GetSubscription(SINK, "limited", true, null, limited));
+    List<LogPosition> positions = List.of(new LogPosition(OUTPUT_GROUP.getLog(0), 50));
+    CommitSubscription commit =
+        new CommitSubscription(
+            new SinkSubscription(0, "limited", 1, positions, new byte[0], 1),
+            opened.getCommitId(),
+            HistoryPosition.getLatest(cluster.getMetadata()),
+            limited);
+
+    assertThatThrownBy(() -> cluster.call(Principal.Role.CONSUMER, commit))
+        .as("a consumer that names the owner as its delegator")
+        .hasMessageContaining("does not belong");
+    cluster.call(Principal.Role.ADMIN, commit);
+    assertOutputTruncation(0);
+
+    getSubscription("first");
+    commitCursor("first", 1, 70);
+    assertOutputTruncation(50);
+  }
+
+  @Test
   void aCursorNeverMovesBack() {
     start(1, Sink.UNTIL_CONSUMED);
     getSubscription("first");

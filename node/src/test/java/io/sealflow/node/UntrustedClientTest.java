@@ -15,6 +15,9 @@ import io.sealflow.protocol.control.CallMessages.CallStamp;
 import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.feed.FeedMessages;
+import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.seal.SealMap;
@@ -92,6 +95,38 @@ class UntrustedClientTest {
     assertThat(metadata.getWrittenLogs()).isEmpty();
   }
 
+  /** This client does not know its own limits, so only the nodes enforce them. */
+  @Test
+  void servesALimitedConsumerNeitherOtherSinksNorTheLogsOfProducers() {
+    startJob(1);
+    SealflowClient client =
+        cluster.connect(
+            simulation.addClient(new Principal(Role.CONSUMER, "reader", List.of("holds"))));
+    ClusterMetadata unlimited = client.getMetadata();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(unlimited.getVersion()).isZero();
+    assertRefused(client.getAdminClient().explainSeal("events", null, SealMap.CLOSED));
+    assertRefused(client.getAdminClient().getProblems(TIMEOUT));
+    assertRefused(client.getAdminClient().deleteSubscription("totals", "any"));
+
+    SimulatedClient reader =
+        simulation.addClient(new Principal(Role.CONSUMER, "reader", List.of("holds")));
+    ClusterMetadata metadata =
+        new MetadataFollower(
+                reader.getLoop(),
+                reader.getNetwork(),
+                cluster.connect(reader).getControllerClient(),
+                MetadataScope.SINK_READER)
+            .getMetadata();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(metadata.getWrittenLogs())
+        .noneMatch(log -> log.id().group().kind() == LogGroup.Kind.SOURCE);
+    assertThat(countServedChunks(reader, metadata.getVersions().getSinkLogs("totals").getFirst()))
+        .isZero();
+    assertThat(countServedChunks(reader, metadata.getVersions().getSinkLogs("holds").getFirst()))
+        .isPositive();
+  }
+
   @Test
   void refusesAConsumerToProduce() {
     startJob(1);
@@ -152,6 +187,31 @@ class UntrustedClientTest {
     job.produceHour();
     job.verifySinks();
     simulation.getNetwork().setFilter((_, _, _) -> true);
+  }
+
+  private int countServedChunks(SimulatedClient reader, LogId log) {
+    List<Message> chunks = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, target, message) -> {
+              if (target == reader.getAddress() && message instanceof FeedMessages.Data) {
+                chunks.add(message);
+              }
+              return true;
+            });
+    long streamId = log.group().index();
+    var start = new FeedMessages.Positions(log.group(), new int[] {log.index()}, new long[] {0});
+    var poll =
+        new FeedMessages.Poll(
+            List.of(new FeedMessages.OpenStream(streamId, new FeedView.Entries(), start)),
+            List.of(new FeedMessages.Demand(streamId, 0, 1 << 20, List.of(), true)),
+            1);
+    simulation
+        .getNodes()
+        .forEach(node -> reader.getNetwork().getPeer(node.getAddress()).send(poll));
+    simulation.runFor(Duration.ofSeconds(2));
+    return chunks.size();
   }
 
   private SimulatedClient addClient(Role role, String name) {

@@ -77,7 +77,7 @@ class DelayedRequestTest {
     assertThat(
             pipeline.client.openConsumer(
                 ConsumerOptions.of("events").withSubscription("report"),
-                SubscriptionCreation.NEVER))
+                new SubscriptionCreation(false, null, null)))
         .failsWithin(DeployedPipeline.TIMEOUT)
         .withThrowableThat()
         .withMessageContaining("no subscription");

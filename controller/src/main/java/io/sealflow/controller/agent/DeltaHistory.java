@@ -84,9 +84,8 @@ final class DeltaHistory {
       return OUT_OF_SCOPE;
     }
     List<MetadataRecord> puts =
-        delta.puts().stream().filter(record -> scope.includes(record.getKey().kind())).toList();
-    List<RecordKey> deletes =
-        delta.deletes().stream().filter(key -> scope.includes(key.kind())).toList();
+        delta.puts().stream().filter(record -> scope.includes(record.getKey())).toList();
+    List<RecordKey> deletes = delta.deletes().stream().filter(scope::includes).toList();
     return puts.isEmpty() && deletes.isEmpty()
         ? OUT_OF_SCOPE
         : RecordCodec.of(MetadataDelta.class).encode(new MetadataDelta(puts, deletes, null, 0));

@@ -83,7 +83,8 @@ final class MetadataServer {
   private static boolean isPermitted(Peer peer, MetadataScope scope) {
     return switch (scope) {
       case NODE -> peer.getPrincipal().hasRole(Principal.Role.NODE);
-      case READER -> peer.getPrincipal().hasRole(Principal.Role.CONSUMER);
+      case READER -> peer.getPrincipal().canReadStatus();
+      case SINK_READER -> peer.getPrincipal().hasRole(Principal.Role.CONSUMER);
       case WRITER -> true;
     };
   }

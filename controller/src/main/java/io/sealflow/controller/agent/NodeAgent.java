@@ -297,7 +297,7 @@ public final class NodeAgent {
     peer.send(
         new NodeStatus(
             query.queryId(),
-            shardReporter.getShardStatuses(),
+            StatusRedaction.redactFor(peer.getPrincipal(), shardReporter.getShardStatuses()),
             progressReporter.getLogStatuses(),
             isRepairing.getAsBoolean(),
             eventRates.get(),

@@ -2,6 +2,7 @@ package io.sealflow.controller.cluster;
 
 import static io.sealflow.protocol.id.Replication.QUORUM;
 
+import io.sealflow.controller.agent.StatusRedaction;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.ProblemRegistry;
@@ -46,11 +47,16 @@ public final class StatusService {
     this.progress = progress;
     this.shardReports = shardReports;
     metadata = context.getMetadata();
-    context.setCallHandler(GetClusterStatus.class, (_, call) -> call.reply(createStatus()));
+    context.setCallHandler(
+        GetClusterStatus.class,
+        (_, call) -> call.reply(StatusRedaction.redactFor(call.getPrincipal(), createStatus())));
     context.setCallHandler(
         GetConfirmedStatus.class,
         (_, call) ->
-            CallTransactions.commitAndReply(context.getStore(), call, _ -> createStatus()));
+            CallTransactions.commitAndReply(
+                context.getStore(),
+                call,
+                _ -> StatusRedaction.redactFor(call.getPrincipal(), createStatus())));
     ProblemRegistry problems = context.getProblems();
     problems.addFinder(Problem.Kind.NODE_DOWN, this::describeAbsentNodes);
     problems.addFinder(

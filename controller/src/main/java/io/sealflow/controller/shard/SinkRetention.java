@@ -99,7 +99,7 @@ final class SinkRetention {
       isAging |= !samples.isEmpty() && (expired == null || expired.number() < last.number());
       limits = expired == null ? limits : Arrays.copyOf(expired.offsets(), limits.length);
       addPrefixes(expired, ends, recordEnds);
-    } else if (!subscriptions.isEmpty()) {
+    } else if (subscriptions.stream().anyMatch(SinkSubscription::enablesDeletion)) {
       limits = endOffsets;
     }
     for (SinkSubscription subscription : subscriptions) {

@@ -130,6 +130,11 @@ public final class StorageAlarmService {
         sink.retentionMillis() == Sink.UNTIL_CONSUMED
             ? ""
             : ", and keeps records for its retention of " + sink.retentionMillis() + " ms";
+    if (slowest != null
+        && retention.isEmpty()
+        && subscriptions.stream().noneMatch(SinkSubscription::enablesDeletion)) {
+      return ", because only credentials with --sink have subscribed to it. Give it a retention.";
+    }
     // Without any subscription, such a sink keeps everything.
     if (slowest != null && subscriptions.size() == 1 && retention.isEmpty()) {
       return ". Its only subscription is '%s': continue it, or run 'sealflow consume %s --subscription %1$s', which frees the records that it prints."

@@ -22,6 +22,7 @@ import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
+import io.sealflow.protocol.wire.Principal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,11 @@ public final class SubscriptionService {
                 request.name(),
                 () ->
                     CallTransactions.commitAndReply(
-                        store, call, transaction -> getSubscription(request, transaction))));
+                        store,
+                        call,
+                        transaction ->
+                            getSubscription(
+                                request, getActor(call, request.delegator()), transaction))));
     context.setCallHandler(
         CommitSubscription.class, (request, call) -> handleCommit(context, request, call));
     context.setCallHandler(
@@ -75,14 +80,39 @@ public final class SubscriptionService {
     return metadata.getRecord(RecordKey.ofSubscription(sink, name), SinkSubscription.class);
   }
 
+  private static Principal getActor(
+      LeaderContext.IncomingCall<?> call, @Nullable Principal delegator) {
+    Principal caller = call.getPrincipal();
+    return delegator != null && caller.hasRole(Principal.Role.ADMIN) ? delegator : caller;
+  }
+
+  private static void authorizeSink(Principal actor, String sink) {
+    if (!actor.canReadSink(sink)) {
+      throw new ControlException(
+          Code.PERMISSION_DENIED, actor + " may not read the sink '" + sink + "'");
+    }
+  }
+
+  private static void authorizeOwner(Principal actor, @Nullable SinkSubscription subscription) {
+    if (subscription != null && !subscription.canBeManagedBy(actor)) {
+      throw new ControlException(
+          Code.PERMISSION_DENIED,
+          "the subscription '%s' does not belong to %s; choose another subscription name"
+              .formatted(subscription.name(), actor));
+    }
+  }
+
   private static ControlException createNotFound(String name) {
     return new ControlException(Code.NOT_FOUND, "the sink has no subscription '" + name + "'");
   }
 
-  private SinkSubscription getSubscription(GetSubscription request, Transaction transaction) {
+  private SinkSubscription getSubscription(
+      GetSubscription request, Principal actor, Transaction transaction) {
+    authorizeSink(actor, request.sink());
     int sink = TopologyLookup.findSink(metadata, request.sink());
     SinkSubscription stored = findSubscription(sink, request.name());
     if (stored != null) {
+      authorizeOwner(actor, stored);
       transaction.require(stored.getKey());
       return stored;
     }
@@ -108,7 +138,8 @@ public final class SubscriptionService {
     List<LogPosition> positions =
         logs.stream().map(log -> new LogPosition(log, metadata.getTruncationOffset(log))).toList();
     SinkSubscription created =
-        new SinkSubscription(sink, request.name(), 0, positions, new byte[0], random.nextLong());
+        new SinkSubscription(
+            sink, request.name(), 0, positions, new byte[0], random.nextLong(), actor);
     transaction.put(created);
     return created;
   }
@@ -126,7 +157,8 @@ public final class SubscriptionService {
             CallTransactions.commitAndReply(
                 context.getStore(),
                 call,
-                transaction -> commitCursor(request, transaction),
+                transaction ->
+                    commitCursor(request, getActor(call, request.delegator()), transaction),
                 pendingCommits.beginCommit(request.subscription().name()));
           } else {
             call.fail(
@@ -138,12 +170,17 @@ public final class SubscriptionService {
         });
   }
 
-  private SinkSubscription commitCursor(CommitSubscription request, Transaction transaction) {
+  private SinkSubscription commitCursor(
+      CommitSubscription request, Principal actor, Transaction transaction) {
     SinkSubscription subscription = request.subscription();
     SinkSubscription stored = findSubscription(subscription.sink(), subscription.name());
     if (stored == null) {
       throw createNotFound(subscription.name());
     }
+    authorizeSink(
+        actor,
+        TopologyLookup.requireDeployment(metadata).topology().sinks().get(stored.sink()).name());
+    authorizeOwner(actor, stored);
     boolean isSuccessor =
         stored.committerId() == subscription.committerId()
             ? subscription.revision() > stored.revision()
@@ -181,8 +218,12 @@ public final class SubscriptionService {
           "the cursor of subscription '%s' would move back to an earlier pipeline version"
               .formatted(subscription.name()));
     }
-    transaction.put(subscription);
-    return subscription;
+    Principal owner = stored.owner();
+    SinkSubscription committed =
+        subscription.withOwner(
+            owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
+    transaction.put(committed);
+    return committed;
   }
 
   private RecordKey getKey(String sink, String name) {
@@ -200,7 +241,10 @@ public final class SubscriptionService {
 
   private void handleDeletion(
       LeaderContext context, DeleteSubscription request, LeaderContext.IncomingCall<Done> call) {
+    Principal actor = getActor(call, request.delegator());
+    authorizeSink(actor, request.sink());
     RecordKey key = getKey(request.sink(), request.name());
+    authorizeOwner(actor, metadata.getRecord(key, SinkSubscription.class));
     checkDeletionToken(request.sink(), request.name(), request.expectedToken());
     deletions.recordDeletion(key, context.getLoop().getMonotonicNanos());
     CallTransactions.commitAndReply(
@@ -208,7 +252,9 @@ public final class SubscriptionService {
         call,
         transaction -> {
           call.requireUnchangedSinceEarlierAttempt(key);
-          transaction.delete(key);
+          // A retry of the transaction may meet the subscription of another owner.
+          authorizeOwner(actor, metadata.getRecord(key, SinkSubscription.class));
+          transaction.require(key).delete(key);
           return new Done();
         });
   }

@@ -44,7 +44,10 @@ final class SubscriptionChanges {
   private <T> T runOpening(
       Request request, ConsumerOptions options, Function<SinkConsumer, T> onOpened) {
     try {
-      return client.openConsumer(options, SubscriptionCreation.NEVER).thenApply(onOpened).join();
+      return client
+          .openConsumer(options, new SubscriptionCreation(false, null, request.getPrincipal()))
+          .thenApply(onOpened)
+          .join();
     } catch (CompletionException failure) {
       String name = options.subscription();
       if (name == null
@@ -54,7 +57,7 @@ final class SubscriptionChanges {
       }
       long token = fetchDeletionToken(request, options.sink(), name);
       return client
-          .openConsumer(options, new SubscriptionCreation(true, token))
+          .openConsumer(options, new SubscriptionCreation(true, token, request.getPrincipal()))
           .thenApply(onOpened)
           .join();
     }
@@ -62,7 +65,7 @@ final class SubscriptionChanges {
 
   void deleteSubscription(Request request, String sink, String name) {
     long token = fetchDeletionToken(request, sink, name);
-    client.getAdminClient().deleteSubscription(sink, name, token).join();
+    client.getAdminClient().deleteSubscription(sink, name, token, request.getPrincipal()).join();
     // A bound that precedes the response admits the connection's next request at any latency.
     client
         .getAdminClient()

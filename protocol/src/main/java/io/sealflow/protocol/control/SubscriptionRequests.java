@@ -7,10 +7,14 @@ import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.Principal.Role;
 import org.jspecify.annotations.Nullable;
 
-/** The calls of consumers to the controller leader. */
+/**
+ * The calls of consumers to the controller leader. A gateway names its client as {@code delegator},
+ * whose permissions then apply. That component is ignored in the call of a consumer.
+ */
 public final class SubscriptionRequests implements MessageCatalog {
   /**
    * Returns a subscription. If it is absent, creates it at the oldest retained entries with
@@ -21,10 +25,14 @@ public final class SubscriptionRequests implements MessageCatalog {
    */
   @MessageType(id = 211, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record GetSubscription(
-      String sink, String name, boolean create, @Nullable Long expectedToken)
+      String sink,
+      String name,
+      boolean create,
+      @Nullable Long expectedToken,
+      @Nullable Principal delegator)
       implements ControlRequest<SinkSubscription> {
     public GetSubscription(String sink, String name, boolean create) {
-      this(sink, name, create, null);
+      this(sink, name, create, null, null);
     }
 
     @Override
@@ -40,8 +48,18 @@ public final class SubscriptionRequests implements MessageCatalog {
    */
   @MessageType(id = 212, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record CommitSubscription(
-      SinkSubscription subscription, SinkSubscription.CommitId predecessor, HistoryPosition history)
+      SinkSubscription subscription,
+      SinkSubscription.CommitId predecessor,
+      HistoryPosition history,
+      @Nullable Principal delegator)
       implements ControlRequest<SinkSubscription> {
+    public CommitSubscription(
+        SinkSubscription subscription,
+        SinkSubscription.CommitId predecessor,
+        HistoryPosition history) {
+      this(subscription, predecessor, history, null);
+    }
+
     @Override
     public Class<SinkSubscription> getReplyType() {
       return SinkSubscription.class;
@@ -72,7 +90,8 @@ public final class SubscriptionRequests implements MessageCatalog {
    *     fails with UNAVAILABLE
    */
   @MessageType(id = 213, senders = Role.CONSUMER, allowsSinkReaders = true)
-  public record DeleteSubscription(String sink, String name, @Nullable Long expectedToken)
+  public record DeleteSubscription(
+      String sink, String name, @Nullable Long expectedToken, @Nullable Principal delegator)
       implements ControlRequest<Done> {
     @Override
     public boolean needsCurrentStamp() {

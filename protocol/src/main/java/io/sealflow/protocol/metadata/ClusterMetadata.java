@@ -335,7 +335,7 @@ public final class ClusterMetadata {
   public MetadataSnapshot createSnapshot(MetadataScope scope) {
     List<Entry> included =
         sortedEntries.values().stream()
-            .filter(entry -> scope.includes(entry.record().getKey().kind()))
+            .filter(entry -> scope.includes(entry.record().getKey()))
             .toList();
     return scope == MetadataScope.NODE
         ? new MetadataSnapshot(

@@ -1,5 +1,8 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.wire.Principal;
+
 /** The part of the metadata that a process follows. */
 public enum MetadataScope {
   /** Everything; for nodes. */
@@ -7,9 +10,25 @@ public enum MetadataScope {
   /** What locates logs: no steps, bundle or subscriptions; for consumers. */
   READER,
   /** Nodes and the deployment; for producers. */
-  WRITER;
+  WRITER,
+  /**
+   * As READER, without the logs of producers, whose state has seal keys and checksums of events.
+   */
+  SINK_READER;
 
-  public boolean includes(RecordKey.Kind kind) {
+  public static MetadataScope ofClient(Principal principal) {
+    if (!principal.hasRole(Principal.Role.CONSUMER)) {
+      return WRITER;
+    }
+    return principal.isLimitedToSinks() ? SINK_READER : READER;
+  }
+
+  public boolean includes(RecordKey key) {
+    return includes(key.kind())
+        && !(this == SINK_READER && key.name().equals(LogGroup.Kind.SOURCE.name()));
+  }
+
+  private boolean includes(RecordKey.Kind kind) {
     return switch (kind) {
       case NODE, DEPLOYMENT, CLUSTER_IDENTITY -> true;
       case PRODUCER_SET,

@@ -1,8 +1,10 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named consumer's committed cursor.
@@ -12,6 +14,8 @@ import java.util.List;
  * @param positions one for each log of the sink; the logs are retained from there
  * @param consumerState opaque to the controllers
  * @param committerId the random id of the consumer that committed last, or of the creation
+ * @param owner the credential that has created it. Null for one of an earlier release until its
+ *     next commit. The controllers ignore the value in a request.
  */
 public record SinkSubscription(
     int sink,
@@ -19,14 +23,47 @@ public record SinkSubscription(
     long revision,
     List<LogPosition> positions,
     byte[] consumerState,
-    @SinceRevision(3) long committerId)
+    @SinceRevision(3) long committerId,
+    @SinceRevision(4) @Nullable Principal owner)
     implements MetadataRecord {
+  public SinkSubscription(
+      int sink,
+      String name,
+      long revision,
+      List<LogPosition> positions,
+      byte[] consumerState,
+      long committerId) {
+    this(sink, name, revision, positions, consumerState, committerId, null);
+  }
+
   /** Identifies one state of a subscription, also across its deletion. */
   public record CommitId(long committerId, long revision) {}
 
   @Override
   public RecordKey getKey() {
     return RecordKey.ofSubscription(sink, name);
+  }
+
+  public SinkSubscription withOwner(Principal newOwner) {
+    return new SinkSubscription(
+        sink, name, revision, positions, consumerState, committerId, newOwner);
+  }
+
+  /** Credentials of one role and name share their subscriptions, so that one can be replaced. */
+  public boolean canBeManagedBy(Principal principal) {
+    if (owner == null) {
+      return !principal.isLimitedToSinks();
+    }
+    return principal.hasRole(Principal.Role.ADMIN)
+        || (owner.role() == principal.role() && owner.name().equals(principal.name()));
+  }
+
+  /**
+   * Returns whether a sink without a retention deletes records because of this subscription. A
+   * consumer that is limited to sinks must not expire the cursors of readers without one.
+   */
+  public boolean enablesDeletion() {
+    return owner == null || !owner.isLimitedToSinks();
   }
 
   public CommitId getCommitId() {
