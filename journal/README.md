@@ -214,6 +214,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
 - [Many or frequent replacements](bug-frequent-replacements.md)
+- [Full journals with many producers never regained credit](bug-full-journal-many-producers.md)
 - [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
 - [A poison record stopped the components fused into its stage](bug-fused-component-stops.md)

@@ -12,6 +12,7 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.metadata.Truncation;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.storage.journal.JournalSettings;
 import java.time.Duration;
@@ -87,6 +88,26 @@ class BackpressureTest {
 
     assertThat(cluster.getRecord(CUT_LOG).baseOffset()).isZero();
     assertThat(successor.writer.hasCredit()).isTrue();
+  }
+
+  @Test
+  void storesNoMarkBehindARefusedEntry() {
+    RecordingWriter writer = new RecordingWriter(cluster);
+    cluster.runUntil(() -> writer.opened);
+    writer.writer.append(new LogEntry.Rows(new byte[(int) JournalSettings.SMALL.reserveBytes()]));
+    cluster.runFor(1000);
+    double entryCount = cluster.simulation.getNode(0).getMetric("sealflow_ingest_entries_total");
+
+    writer.writer.append(new LogEntry.Rows(new byte[10]));
+    for (int time = 1; time <= 100; time++) {
+      writer.writer.append(new LogEntry.Mark(SealMap.ofAllKeys(time)));
+    }
+    cluster.runFor(1000);
+
+    assertThat(writer.writer.getCommittedOffset()).isOne();
+    assertThat(cluster.simulation.getNode(0).getMetric("sealflow_ingest_entries_total"))
+        .isPositive()
+        .isEqualTo(entryCount);
   }
 
   /** Returns a writer whose first entry no replica has received, and whose second is large. */

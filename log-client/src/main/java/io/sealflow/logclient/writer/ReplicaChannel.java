@@ -146,6 +146,10 @@ final class ReplicaChannel {
     }
     boolean wasSilent = nowNanos - lastAnswerNanos >= SUSPICION_NANOS;
     lastAnswerNanos = nowNanos;
+    if (acknowledgement.hasCredit() && !hasCredit) {
+      // The journal may have refused entries, and has space for them now.
+      retransmissionNanos = MIN_RETRANSMISSION_NANOS;
+    }
     hasCredit = acknowledgement.hasCredit();
     if (acknowledgement.durableOffset() > durableOffset) {
       durableOffset = Math.min(acknowledgement.durableOffset(), window.getNextOffset());

@@ -96,9 +96,14 @@ final class JournalSpace {
     }
     measuredWrittenBytes = committer.getWrittenBytes();
     long availableBytes = files.getAvailableBytes();
+    // Writers would wait in vain for the space of the logs' states, so the budget omits it.
+    long stateBytes = 0;
+    for (LogIndex index : indexes.getValues()) {
+      stateBytes += index.getStateBytes();
+    }
     long unusedBytes =
         Math.min(
-            budgetBytes - files.getUsedBytes(),
+            budgetBytes - (files.getUsedBytes() - stateBytes),
             availableBytes - reserveBytes - checkpointBytes.getAsLong());
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,

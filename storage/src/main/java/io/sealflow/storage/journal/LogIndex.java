@@ -129,9 +129,14 @@ final class LogIndex {
     return liveBytes;
   }
 
+  /** Returns the part of the live bytes that no truncation frees, such as the attachment. */
+  long getStateBytes() {
+    return sumAccountedBytes(stateSlots, 0);
+  }
+
   /** Returns whether the entries below {@code offset} take less than {@code limitBytes}. */
   boolean hasFewerBytesBelow(long offset, long limitBytes) {
-    long byteCount = liveBytes - sumAccountedBytes(stateSlots, 0);
+    long byteCount = liveBytes - getStateBytes();
     if (offset < endOffset && byteCount >= limitBytes) {
       for (Map.Entry<Long, long[]> page : pages.tailMap(offset >> PAGE_BITS, true).entrySet()) {
         byteCount -= sumAccountedBytes(page.getValue(), clampToSlot(page.getKey(), offset));

@@ -356,8 +356,9 @@ final class AppendHandler {
         return;
       }
 
+      // Behind a gap, a mark frees no space, and no truncation can free its own.
       boolean isBulk = entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows;
-      if (!isBulk || !journal.isFull(append.log(), offset)) {
+      if ((!isBulk && offset <= tail.getOffset()) || !journal.isFull(append.log(), offset)) {
         tail.storeEntry(offset, entry);
         entryCount++;
         session.unreportedBytes += EntrySizes.estimateBytes(entry);

@@ -70,6 +70,17 @@ class CreditPolicyTest {
   }
 
   @Test
+  void countsNoAttachmentTowardTheBudget() {
+    for (int index = 0; index < 200; index++) {
+      journal.setAttachment(SOURCE.getLog(index), new byte[(int) BUDGET_BYTES / 100]);
+    }
+    measureSpace();
+
+    assertThat(journal.hasCredit()).isTrue();
+    assertThat(appendWhileCredited(SOURCE.getLog(0))).isBetween(RESERVE_BYTES / 8, BUDGET_BYTES);
+  }
+
+  @Test
   void leavesSpaceForTheLastStageWhenUpstreamLogsHaveFilledTheDisk() {
     node.getDisk().setCapacityBytes(RESERVE_BYTES + BUDGET_BYTES / 2);
     measureSpace();

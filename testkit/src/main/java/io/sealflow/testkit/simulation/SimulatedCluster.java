@@ -34,6 +34,12 @@ final class SimulatedCluster {
   private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(300);
   private static final int CONTROLLER_COUNT = 3;
 
+  /**
+   * A full journal passes one budget for each truncation. With less space for each producer, their
+   * backlog would grow faster than any cluster could drain it.
+   */
+  private static final int PRODUCERS_PER_BUDGET = 5;
+
   private final Simulation simulation;
   private final List<NodeSpec> specs = new ArrayList<>();
   private final InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(CONTROLLER_COUNT);
@@ -48,13 +54,14 @@ final class SimulatedCluster {
   /**
    * Starts a random layout.
    *
-   * @param isOverloaded gives the journals a budget that the workload can exhaust
+   * @param overloadedProducerCount unless 0, gives the journals a budget that this many producers
+   *     can exhaust
    * @param onMetadataChange sees every change on every node
    */
   SimulatedCluster(
       Simulation simulation,
       CompiledPipeline.Compiler compiler,
-      boolean isOverloaded,
+      int overloadedProducerCount,
       BiConsumer<ClusterMetadata, MetadataChange> onMetadataChange) {
     this.simulation = simulation;
     RandomGenerator random = simulation.getRandom();
@@ -76,9 +83,11 @@ final class SimulatedCluster {
             1 << random.nextInt(5, 16),
             JournalSettings.SMALL.reserveBytes() / 2);
     journalSettings =
-        isOverloaded
+        overloadedProducerCount > 0
             ? JournalSettings.SMALL.withBudgetBytes(
-                random.nextInt(5, 10) * (long) JournalSettings.SMALL.fileBytes())
+                random.nextInt(5, 10)
+                    * (long) JournalSettings.SMALL.fileBytes()
+                    * Math.max(1, overloadedProducerCount / PRODUCERS_PER_BUDGET))
             : JournalSettings.SMALL;
     // One seed in three has the long periods and the early passes of a wide cluster.
     int peersPerTick = simulation.getSeed() % 3 == 0 ? 1 : FeedServer.DEFAULT_PEERS_PER_TICK;
