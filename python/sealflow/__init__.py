@@ -1,0 +1,17 @@
+"""A client of Sealflow's HTTP gateway."""
+
+from sealflow.client import Client
+from sealflow.consumer import Consumer
+from sealflow.errors import SealflowError, UnavailableError
+from sealflow.producer import Producer, RejectedRecordsError, Rejection, SendResult
+
+__all__ = [
+    "Client",
+    "Consumer",
+    "Producer",
+    "RejectedRecordsError",
+    "Rejection",
+    "SealflowError",
+    "SendResult",
+    "UnavailableError",
+]
