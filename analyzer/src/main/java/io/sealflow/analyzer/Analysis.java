@@ -5,6 +5,7 @@ import io.sealflow.model.Pipeline;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordination plan of a pipeline.
@@ -13,12 +14,14 @@ import java.util.Objects;
  * @param streams by name, sources included, in topological order (the streams of a cycle are
  *     adjacent)
  * @param cycles the streams of each strongly connected part of the stream graph that has a cycle
+ * @param tables one for each sink with a key, in the order of the file
  */
 public record Analysis(
     Pipeline pipeline,
     Map<String, ComponentAnalysis> components,
     Map<String, StreamAnalysis> streams,
     List<List<String>> cycles,
+    List<TableAnalysis> tables,
     List<Diagnostic> diagnostics) {
 
   /** Returns the result for the component {@code name}, or throws if there is none. */
@@ -29,6 +32,11 @@ public record Analysis(
   /** Returns the result for the stream {@code name}, or throws if there is none. */
   public StreamAnalysis getStream(String name) {
     return Objects.requireNonNull(streams.get(name), () -> "no stream '" + name + "'");
+  }
+
+  /** Returns the table of {@code sink}, or null if that has no key. */
+  public @Nullable TableAnalysis findTable(String sink) {
+    return tables.stream().filter(table -> table.sink().equals(sink)).findAny().orElse(null);
   }
 
   /** Returns the number of components that are placed {@code coordination}. */

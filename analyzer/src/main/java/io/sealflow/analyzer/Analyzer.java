@@ -71,6 +71,10 @@ public final class Analyzer {
         Collections.unmodifiableMap(components),
         Collections.unmodifiableMap(streams),
         graph.getCycles(),
+        pipeline.sinks().stream()
+            .filter(sink -> !sink.key().isEmpty())
+            .map(new TableRule(graph, components, streams)::analyzeTable)
+            .toList(),
         List.copyOf(diagnostics));
   }
 

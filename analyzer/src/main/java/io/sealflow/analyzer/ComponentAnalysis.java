@@ -2,11 +2,13 @@ package io.sealflow.analyzer;
 
 import io.sealflow.analyzer.range.ExpressionRanges;
 import io.sealflow.analyzer.range.Range;
+import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
+import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
 import io.sealflow.model.TimerRules;
 import java.util.HashMap;
@@ -89,6 +91,41 @@ public record ComponentAnalysis(
         .flatMap(path -> getAwaitedTerms(path).stream())
         .map(term -> readerTerms.isEmpty() ? term : Objects.requireNonNull(term.restrictTo(gate)))
         .distinct()
+        .toList();
+  }
+
+  /** Returns whether a reader that no seal releases makes the order of the output vary. */
+  public boolean hasUnsealedReader() {
+    if (release == Release.PARTITION) {
+      return component.getInputs().stream()
+          .map(Signature.Input::name)
+          .anyMatch(name -> !writers.contains(name) && !readerTerms.containsKey(name));
+    }
+    return release == Release.PREFIX
+        && component.interval() != null
+        && progressTerms.getFirst().isEmpty();
+  }
+
+  /**
+   * Returns gate fields that determine the shard of a record, also if that is the shard of a reused
+   * order. {@code components} are all of the pipeline, by name.
+   */
+  List<String> findShardFields(Map<String, ComponentAnalysis> components) {
+    ComponentAnalysis owner = this;
+    // Components on a cycle can reuse each other's order.
+    for (int count = 0; owner.reusedOrder != null && count < components.size(); count++) {
+      owner = Objects.requireNonNull(components.get(owner.reusedOrder));
+    }
+    if (owner.gate.isEmpty()) {
+      return List.of();
+    }
+    return owner.findUntimedGate().isEmpty() ? gate : findUntimedGate();
+  }
+
+  private List<String> findUntimedGate() {
+    Schema schema = component.getInputs().getFirst().schema();
+    return gate.stream()
+        .filter(name -> !schema.getField(schema.requireIndex(name)).type().isTimestamp())
         .toList();
   }
 

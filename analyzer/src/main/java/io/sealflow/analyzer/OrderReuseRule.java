@@ -44,7 +44,7 @@ record OrderReuseRule(DependencyGraph graph, SealPropagation seals) {
    * Returns the input fields that every emitting path preserves in one and the same of {@code
    * outputFields}.
    */
-  private static Set<String> traceFields(Set<String> outputFields, DependencyGraph.Origin origin) {
+  static Set<String> traceFields(Set<String> outputFields, DependencyGraph.Origin origin) {
     Signature signature = origin.component().signature();
     return outputFields.stream()
         .map(field -> signature.findPreservedField(origin.output(), field))

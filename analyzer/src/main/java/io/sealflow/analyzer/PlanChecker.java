@@ -40,6 +40,7 @@ final class PlanChecker {
       checker.checkLatestJoin(component);
       component.component().getOutputs().forEach(output -> checker.checkOutput(component, output));
     }
+    checker.violations.addAll(new TableChecker(analysis).findViolations());
     if (!checker.violations.isEmpty()) {
       throw new IllegalStateException(
           "the analyzer produced an invalid plan for '"

@@ -76,6 +76,7 @@ class PlanCheckerTest {
         components,
         analysis.streams(),
         analysis.cycles(),
+        analysis.tables(),
         analysis.diagnostics());
   }
 }

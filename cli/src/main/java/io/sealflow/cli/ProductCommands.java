@@ -16,6 +16,7 @@ public final class ProductCommands implements CommandCatalog {
         "deploy",
         "produce",
         "consume",
+        "get",
         "explain",
         "dashboard",
         "producers",

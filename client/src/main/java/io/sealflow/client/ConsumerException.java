@@ -1,6 +1,6 @@
 package io.sealflow.client;
 
-/** The failure of a sink consumer. */
+/** The failure of a sink consumer, or of a lookup. */
 public final class ConsumerException extends RuntimeException {
   /** The cause. */
   public enum Code {
@@ -12,7 +12,11 @@ public final class ConsumerException extends RuntimeException {
     /** Another consumer commits to the same subscription. */
     SUBSCRIPTION_CONFLICT,
     /** The cluster did not answer, or has no deployed pipeline. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** The sink has no key, so it has no table. */
+    NO_KEY,
+    /** The values of a lookup do not fit the sink's key. */
+    INVALID_KEY
   }
 
   private final Code code;

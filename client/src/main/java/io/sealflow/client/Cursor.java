@@ -38,6 +38,9 @@ public final class Cursor {
   private final int pipelineVersion;
   private final List<LogCursor> logs;
 
+  /** Many answers of lookups share one cursor. */
+  private @Nullable String cachedText;
+
   /** {@code logs} has one element for each log that the sink has in {@code pipelineVersion}. */
   Cursor(long sinkId, HistoryPosition history, int pipelineVersion, List<LogCursor> logs) {
     this.sinkId = sinkId;
@@ -152,8 +155,15 @@ public final class Cursor {
 
   @Override
   public String toString() {
-    byte[] bytes = encode(computeChecksum(encode(0)));
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    String result = cachedText;
+    if (result == null) {
+      result =
+          Base64.getUrlEncoder()
+              .withoutPadding()
+              .encodeToString(encode(computeChecksum(encode(0))));
+      cachedText = result;
+    }
+    return result;
   }
 
   private List<LogCursor> getPositions() {

@@ -184,6 +184,38 @@ public final class SealflowClient implements AutoCloseable {
             .thenApply(consumer -> consumer.failOnRefusal(refusal, consumerCalls)));
   }
 
+  /**
+   * Opens the table of a sink that has a {@code key}. Fails with {@code UNKNOWN_SINK}, {@code
+   * NO_KEY} or, after 30 s, {@code UNAVAILABLE}. All tables of one sink and client share their
+   * monotonic reads.
+   */
+  public CompletableFuture<SinkTable> openTable(String sink) {
+    return openTable(sink, ConsumerOptions.of(sink).timeout());
+  }
+
+  /** As {@link #openTable(String)}, but waits {@code timeout} for the deployed pipeline. */
+  public CompletableFuture<SinkTable> openTable(String sink, Duration timeout) {
+    if (principal != null && !principal.canReadSink(sink)) {
+      return CompletableFuture.failedFuture(
+          new ControlException(
+              ControlException.Code.PERMISSION_DENIED,
+              principal + " may not read the sink '" + sink + "'"));
+    }
+    ConsumerOptions options = ConsumerOptions.of(sink).withTimeout(timeout);
+    return consumerCalls.trackResult(
+        submit(() -> getService(SinkConsumers.class, this::createConsumers))
+            .thenComposeAsync(consumers -> consumers.waitForPipeline(options), loop)
+            .thenApplyAsync(
+                done ->
+                    new SinkTable(
+                        getService(
+                                SinkTables.class,
+                                () -> new SinkTables(loop, network, getMetadata(), clusterId))
+                            .openSession(sink),
+                        consumerCalls),
+                loop));
+  }
+
   /** Returns the administration client, which needs an administrator's credential. */
   public AdminClient getAdminClient() {
     return adminClient;

@@ -76,9 +76,13 @@ public final class SinkBatch {
   /** Returns one record by field name, with values as by {@link Column#getObject}. */
   public Map<String, @Nullable Object> getRecord(int row) {
     Objects.checkIndex(row, rows.rowCount());
+    return toRecord(schema, getRows(), row);
+  }
+
+  static Map<String, @Nullable Object> toRecord(Schema schema, Batch batch, int row) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     for (int field = 0; field < schema.size(); field++) {
-      values.put(schema.getField(field).name(), getRows().getColumn(field).getObject(row));
+      values.put(schema.getField(field).name(), batch.getColumn(field).getObject(row));
     }
     return values;
   }

@@ -64,8 +64,7 @@ public final class SinkConsumers {
     CompletableFuture<Void> start = new CompletableFuture<>();
     CompletableFuture<SinkConsumer> consumer =
         start
-            .thenCompose(done -> waitUntil(options, this::describeMissingDeployment))
-            .thenCompose(done -> waitForSink(options))
+            .thenCompose(done -> waitForPipeline(options))
             .thenCompose(done -> validateOptions(options))
             .thenCompose(
                 valid ->
@@ -74,6 +73,12 @@ public final class SinkConsumers {
     // The chain is complete before this, so all of it runs on the event loop.
     loop.execute(() -> start.complete(null));
     return consumer;
+  }
+
+  /** Waits until the metadata has a pipeline, and the sink if that is deployed. Event loop only. */
+  CompletableFuture<Void> waitForPipeline(ConsumerOptions options) {
+    return waitUntil(options, this::describeMissingDeployment)
+        .thenCompose(done -> waitForSink(options));
   }
 
   private @Nullable String describeMissingDeployment() {

@@ -11,6 +11,7 @@ import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
 
     @Override
     public boolean keepsSharding(String component) {
-      return plan.keptShardings().contains(component);
+      return plan.keptShardings().contains(component) || SinkKey.isTableName(component);
     }
 
     @Override

@@ -59,7 +59,7 @@ class PlannerTest {
     for (Stage stage : planPivara("planned").stages()) {
       Coordination expected =
           switch (stage.mode()) {
-            case ARRIVAL -> Coordination.NONE;
+            case ARRIVAL, TABLE -> Coordination.NONE;
             case SEAL -> Coordination.SEAL;
             case ORDER, INHERITED_ORDER -> Coordination.ORDER;
           };

@@ -23,7 +23,10 @@ public record Plan(
    * @param origin the name of the stream in the feed's logs
    * @param shuffle an index into the shuffles of the feed's stage
    */
-  public record FeedPlan(String origin, int shuffle) {}
+  public record FeedPlan(String origin, int shuffle) {
+    /** The shuffle of a table's feed, which delivers the stored entries. */
+    public static final int NO_SHUFFLE = -1;
+  }
 
   /** Returns this plan with the graph of {@link StreamGraph#startAfter}. */
   public Plan startAfter(Map<String, Long> lastEventTimes) {

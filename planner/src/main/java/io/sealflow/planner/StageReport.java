@@ -57,8 +57,12 @@ public final class StageReport {
         stage.shardCount() == 1 ? "" : "s");
     for (int feed : stage.feeds()) {
       Plan.FeedPlan feedPlan = plan.feeds().get(feed);
-      Shuffle shuffle = stagePlan.shuffles().get(feedPlan.shuffle());
-      addLine("  reads %s: %s", feedPlan.origin(), describeShuffle(shuffle));
+      addLine(
+          "  reads %s: %s",
+          feedPlan.origin(),
+          stage.mode().readsRows()
+              ? describeShuffle(stagePlan.shuffles().get(feedPlan.shuffle()))
+              : "all records");
     }
     for (Task task : stagePlan.tasks()) {
       addLine("  runs %s: %s", task.getName(), describeTask(task));

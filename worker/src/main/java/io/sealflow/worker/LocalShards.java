@@ -17,6 +17,8 @@ import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.FinishedShard;
+import io.sealflow.worker.lookup.LookupServer;
+import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.poison.VoteRecovery;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
@@ -69,6 +71,7 @@ final class LocalShards {
     startedStages = new StartedStages(shardsDirectory, node.incarnation());
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
+    new LookupServer(node, metadata, hosts.keySet(), this::findTable);
     trackRegistration();
     metadata.addListener(_ -> trackRegistration());
   }
@@ -213,6 +216,11 @@ final class LocalShards {
         store,
         resources.scheduler(),
         () -> hosts.values().forEach(ShardHost::onReady));
+  }
+
+  private @Nullable TableReplica findTable(ShardId id) {
+    ShardHost host = hosts.get(id);
+    return host == null ? null : host.findTable();
   }
 
   private @Nullable CheckpointEndpoint findEndpoint(ShardId id) {

@@ -20,6 +20,7 @@ import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.Predecessors;
+import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.poison.PoisonRecords;
 import io.sealflow.worker.poison.Probe;
 import io.sealflow.worker.poison.ShardProgram;
@@ -126,8 +127,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   /** The previous version's checkpoints are about to be deleted, so peers have their own. */
   void onHandoverEnd() {
+    TableReplica table = findTable();
     if (state instanceof Inheriting
-        || (state instanceof Restoring restoring && restoring.restoration().isInheriting())) {
+        || (state instanceof Restoring restoring && restoring.restoration().isInheriting())
+        || (table != null && table.isBuilding())) {
       start();
     }
   }
@@ -135,6 +138,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** Returns null unless the replica runs and is free to read. */
   @Nullable BarrierParticipant getBarrier() {
     return state instanceof Running running ? running.limit().getBarrier() : null;
+  }
+
+  /** Returns null unless the replica runs and belongs to a table. */
+  @Nullable TableReplica findTable() {
+    return state instanceof Running running
+            && running.replica().getEngine() instanceof TableReplica table
+        ? table
+        : null;
   }
 
   CheckpointStore getStore() {

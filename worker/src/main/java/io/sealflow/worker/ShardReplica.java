@@ -119,9 +119,9 @@ final class ShardReplica
 
     arrivalLogs = resources.arrivalLogs();
     engine =
-        pipeline.createEngine(
-            context.id().stage(),
-            context.id().shard(),
+        resources.createEngine(
+            context,
+            pipeline,
             new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
@@ -164,6 +164,7 @@ final class ShardReplica
           new CutDriver(
               context, engine, steps, start, windowBytes, resources.settings().orderBufferBytes());
       case INHERITED_ORDER -> new InheritedOrderDriver(context, engine, steps, start, windowBytes);
+      case TABLE -> resources.createTableDriver(engine, steps, start, windowBytes);
     };
   }
 
@@ -354,11 +355,9 @@ final class ShardReplica
     return false;
   }
 
-  /**
-   * Returns whether the last quantum could take no rows, for lack of both memory and disk space.
-   */
+  /** Returns whether the last quantum could take no rows, for lack of memory and disk space. */
   boolean isOutOfSpillSpace() {
-    return isOutOfSpillSpace;
+    return isOutOfSpillSpace || driver.awaitsDiskSpace();
   }
 
   boolean isOutputAwaitingDiskSpace() {

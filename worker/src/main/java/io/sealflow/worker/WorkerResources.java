@@ -1,10 +1,17 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.memory.MemoryReservation;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.input.InputDriver;
+import io.sealflow.worker.input.StepRunner;
+import io.sealflow.worker.lookup.TableReplica;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.concurrent.Executor;
@@ -30,5 +37,19 @@ record WorkerResources(
     MemoryReservation readAhead = memory.pool().openReservation();
     readAhead.setBytes((long) settings.getFeedWindowBytes(shard) * shard.getStage().feeds().size());
     return new WorkerMemory.Buffers(readAhead, memory.checkpoints().openReservation());
+  }
+
+  /** Creates the engine of {@code shard}. A table's is no part of the pipeline's code. */
+  StageEngine createEngine(
+      ShardContext shard, CompiledPipeline pipeline, StageEngine.Context context) {
+    return shard.getStage().mode() == Stage.Mode.TABLE
+        ? TableReplica.create(shard, context.spillDirectory(), context.memoryBudget())
+        : pipeline.createEngine(shard.id().stage(), shard.id().shard(), context);
+  }
+
+  /** {@code engine} is what {@link #createEngine} has returned for a shard of a table. */
+  InputDriver createTableDriver(
+      StageEngine engine, StepRunner steps, Frontier start, int windowBytes) {
+    return ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace);
   }
 }

@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,7 @@ public final class Baseline {
   private final Map<String, Placement> placements = new HashMap<>();
 
   private final Map<String, Wait> sinkWaits = new HashMap<>();
+  private final Set<String> orderedTables = new HashSet<>();
 
   private Baseline() {}
 
@@ -80,14 +83,33 @@ public final class Baseline {
                         Wait.parseUntimed(entry.path("longest_wait").asText())
                             .orElse(entry.path("longest_wait_ms").asLong()),
                         null)));
+    root.path("sinks")
+        .propertyStream()
+        .filter(
+            sink ->
+                sink.getValue().path("coordination").asText().equals(Coordination.ORDER.toString()))
+        .forEach(sink -> baseline.orderedTables.add(sink.getKey()));
     return baseline;
   }
 
   /** Returns a sentence for each costlier placement, new unbounded state and longer wait. */
   public List<String> findRegressions(Report report) {
     return Stream.of(
-            findCostlierPlacements(report), findGrowingState(report), findLongerWaits(report))
+            findCostlierPlacements(report),
+            findNewTableOrders(report),
+            findGrowingState(report),
+            findLongerWaits(report))
         .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> findNewTableOrders(Report report) {
+    return report.getAnalysis().tables().stream()
+        .filter(
+            table ->
+                table.getCoordination() == Coordination.ORDER
+                    && !orderedTables.contains(table.sink()))
+        .map(table -> "the table of the sink `" + table.sink() + "` now needs an order.")
         .toList();
   }
 

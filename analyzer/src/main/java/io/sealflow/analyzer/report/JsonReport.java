@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.StreamAnalysis;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Sink;
@@ -60,6 +61,10 @@ public final class JsonReport {
     for (Sink sink : analysis.pipeline().sinks()) {
       json.writeObjectFieldStart(sink.stream());
       writeWait(report.getWait(sink.stream()));
+      TableAnalysis table = analysis.findTable(sink.stream());
+      if (table != null) {
+        writeTable(table);
+      }
       json.writeEndObject();
     }
     json.writeEndObject();
@@ -123,6 +128,14 @@ public final class JsonReport {
     json.writeStringField("component", stream.component());
     json.writeBooleanField("on_cycle", stream.onCycle());
     json.writeEndObject();
+  }
+
+  private void writeTable(TableAnalysis table) throws IOException {
+    writeStrings("key", table.key());
+    json.writeStringField("coordination", table.getCoordination().toString());
+    json.writeStringField("last_record", table.lastRecord().toString());
+    json.writeStringField("time_field", table.timeField());
+    json.writeStringField("table", Report.describeTable(table));
   }
 
   private void writeWait(Wait wait) throws IOException {

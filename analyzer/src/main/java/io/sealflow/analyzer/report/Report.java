@@ -3,8 +3,10 @@ package io.sealflow.analyzer.report;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.analyzer.Phrases;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.StreamLabel;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.analyzer.TieBreakers;
 import io.sealflow.analyzer.advice.Advice;
 import io.sealflow.model.Release;
@@ -61,6 +63,27 @@ public final class Report {
     }
     fields.values().removeIf(List::isEmpty);
     return fields;
+  }
+
+  /** Returns the placement of {@code table}, its last record, and what its answers promise. */
+  static String describeTable(TableAnalysis table) {
+    String key = Phrases.formatKey(table.key());
+    String lastRecord =
+        switch (table.lastRecord()) {
+          case LOG_ORDER ->
+              "none. The last record per %s is by log order, because one log of `%s` holds the key."
+                  .formatted(key, table.logComponent());
+          case SEALED_TIME ->
+              "none. The last record per %s is by the sealed time `%s`, and then by the other fields."
+                  .formatted(key, table.timeField());
+          case ORDER ->
+              "order per %s. No computed log holds the key and the records have no sealed time, so replicas would disagree on the last one."
+                  .formatted(key);
+        };
+    return lastRecord
+        + (table.timeField() == null
+            ? " `complete_before` is null."
+            : " `complete_before` refers to `" + table.timeField() + "`.");
   }
 
   /** Returns the longest wait that seals impose on the way to {@code stream}. */

@@ -59,6 +59,11 @@ public final class TextReport {
             .map(sink -> sink.stream() + ": " + report.getWait(sink.stream()))
             .toList());
     appendSection(
+        "Tables",
+        analysis.tables().stream()
+            .map(table -> table.sink() + ": " + Report.describeTable(table))
+            .toList());
+    appendSection(
         "Diagnostics", analysis.diagnostics().stream().map(Diagnostic::toString).toList());
     if (analysis.hasErrors()) {
       text.append("\nThe pipeline has errors and cannot be deployed.\n");

@@ -143,9 +143,7 @@ public final class FileRun implements AutoCloseable {
               source.zones()));
     }
     List<Sink> sinks =
-        topology.sinks().stream()
-            .map(sink -> new Sink(sink.name(), sink.schema(), sink.outputs(), Sink.UNTIL_CONSUMED))
-            .toList();
+        topology.sinks().stream().map(sink -> sink.withRetention(Sink.UNTIL_CONSUMED)).toList();
     return new Topology(
         topology.name(), sources, topology.stages(), topology.feeds(), topology.outputs(), sinks);
   }

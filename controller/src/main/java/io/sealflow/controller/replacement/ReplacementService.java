@@ -22,6 +22,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -30,9 +31,12 @@ import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Answers the calls by which an administrator starts and follows a {@link Replacement}. */
@@ -92,7 +96,38 @@ public final class ReplacementService {
         activator.getPresentTimes(),
         activator.getUnboundedSources(),
         activator.getSourcesSealedAhead(),
-        !PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty());
+        !PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty(),
+        deployment.storedTopology().sinks().stream()
+            .map(Sink::name)
+            .filter(this::hasDeletedRecords)
+            .toList());
+  }
+
+  private boolean hasDeletedRecords(String sink) {
+    return metadata.getVersions().getSinkLogs(sink).stream()
+        .anyMatch(
+            log -> metadata.getTruncation(log.group()).getRecordEnd(log.index()).offset() > 0);
+  }
+
+  /** Records may have been deleted since the change was checked. From now on, none is. */
+  private void requireRecordsOfNewTables(
+      Map<String, ComponentStart> starts, Transaction transaction) {
+    starts.forEach(
+        (name, start) -> {
+          if (start == ComponentStart.REBUILT) {
+            String sink = SinkKey.getSinkName(name);
+            metadata
+                .getVersions()
+                .getSinkLogs(sink)
+                .forEach(log -> transaction.require(RecordKey.ofTruncation(log.group())));
+            if (hasDeletedRecords(sink)) {
+              throw new ControlException(
+                  Code.CONFLICT,
+                  "the sink '%s' has deleted records since the change was checked, so its table would lack them; --accept %s builds it from the retained ones"
+                      .formatted(sink, sink));
+            }
+          }
+        });
   }
 
   private List<PipelineVersion> listLatestVersions() {
@@ -168,6 +203,7 @@ public final class ReplacementService {
     }
     requireRunningShards();
     requireNoWriterOfRemovedSources(next.version(), transaction);
+    requireRecordsOfNewTables(request.components(), transaction);
     transaction.put(
         new Replacement(
             request.id(),

@@ -7,15 +7,21 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.RetentionClock;
 import io.sealflow.protocol.metadata.RetentionSample;
+import io.sealflow.protocol.metadata.SinkExpiry;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.SinkKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,6 +105,9 @@ final class SinkRetention {
       isAging |= !samples.isEmpty() && (expired == null || expired.number() < last.number());
       limits = expired == null ? limits : Arrays.copyOf(expired.offsets(), limits.length);
       addPrefixes(expired, ends, recordEnds);
+      if (definition.key() != null) {
+        addExpiry(sink, ends, limits, transaction);
+      }
     } else if (subscriptions.stream().anyMatch(SinkSubscription::enablesDeletion)) {
       limits = endOffsets;
     }
@@ -110,7 +119,44 @@ final class SinkRetention {
         limits[index] = Math.min(limits[index], offsets.getOrDefault(ends.get(index).log(), 0L));
       }
     }
-    return limits;
+    return isTableBeingBuilt(definition.name()) ? new long[ends.size()] : limits;
+  }
+
+  /**
+   * All replicas of a new table read the same records: those retained when its replacement began.
+   */
+  private boolean isTableBeingBuilt(String sink) {
+    Replacement replacement = metadata.getReplacement();
+    Handover handover = metadata.getHandover();
+    String table = SinkKey.getTableName(sink);
+    return (replacement != null
+            && !replacement.phase().isFinished()
+            && startsAnew(replacement.components().get(table)))
+        || (handover != null && startsAnew(handover.components().get(table)));
+  }
+
+  private static boolean startsAnew(@Nullable ComponentStart start) {
+    return start != null && !start.isRestored();
+  }
+
+  /** Tells the sink's table that the entries below {@code expiredOffsets} have expired. */
+  private void addExpiry(
+      int sink, List<LogPosition> ends, long[] expiredOffsets, Transaction transaction) {
+    Map<LogId, Long> previous = SinkExpiry.getOffsets(metadata, sink);
+    Map<LogId, Long> offsets = new TreeMap<>(previous);
+    for (int index = 0; index < ends.size(); index++) {
+      if (expiredOffsets[index] > 0) {
+        offsets.merge(ends.get(index).log(), expiredOffsets[index], Math::max);
+      }
+    }
+    if (!offsets.equals(previous)) {
+      transaction.put(
+          new SinkExpiry(
+              sink,
+              offsets.entrySet().stream()
+                  .map(end -> new LogPosition(end.getKey(), end.getValue()))
+                  .toList()));
+    }
   }
 
   private static void addPrefixes(

@@ -66,7 +66,7 @@ public final class OriginEvaluator implements FeedEvaluator {
     Schema schema = isSource ? stored : program.getOriginSchema();
     columnCount = schema.size();
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
-      if (topology.feeds().get(feed).origin().equals(origin)) {
+      if (topology.feeds().get(feed).origin().equals(origin) && topology.hasRowFeed(feed)) {
         feeds.put(feed, compileFeed(topology.feeds().get(feed), plan.feeds().get(feed).shuffle()));
       }
     }
@@ -84,8 +84,10 @@ public final class OriginEvaluator implements FeedEvaluator {
           compilePartials(partials, stagePlan.tasks().get(partials.getTask()), stage);
       case Shuffle.SinkRecords sink -> {
         List<String> fields = plan.graph().getSchema(sink.stream()).getNames();
+        // Only a table has its sink ordered, and one log must then hold each of its keys.
+        List<String> shardFields = stage.mode().isOrdered() ? getSinkKey(sink.stream()) : fields;
         yield compileRecords(
-            new Shuffle.Records(sink.stream(), fields, List.of(), fields, List.of()), stage);
+            new Shuffle.Records(sink.stream(), fields, List.of(), shardFields, List.of()), stage);
       }
       case Shuffle.Errors _ ->
           streams -> {
@@ -93,6 +95,14 @@ public final class OriginEvaluator implements FeedEvaluator {
             return FeedRows.divide(getErrors(streams), columns, stage.shardCount(), null);
           };
     };
+  }
+
+  private List<String> getSinkKey(String stream) {
+    return plan.graph().getPipeline().sinks().stream()
+        .filter(sink -> sink.stream().equals(stream))
+        .findAny()
+        .orElseThrow()
+        .key();
   }
 
   private FeedProgram compileRecords(Shuffle.Records records, Stage stage) {

@@ -71,7 +71,8 @@ public final class LocalPipeline {
       replicaLogs.add(new LocalLogs(pipeline));
     }
     for (int stage = 0; stage < topology.stages().size(); stage++) {
-      for (int shard = 0; shard < topology.stages().get(stage).shardCount(); shard++) {
+      Stage planned = topology.stages().get(stage);
+      for (int shard = 0; planned.mode().readsRows() && shard < planned.shardCount(); shard++) {
         addShard(pipeline, directory, stage, shard);
       }
     }

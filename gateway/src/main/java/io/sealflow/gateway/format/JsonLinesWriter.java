@@ -34,7 +34,7 @@ public final class JsonLinesWriter implements Closeable {
     this(JSON.createGenerator(output), schema);
   }
 
-  private JsonLinesWriter(JsonGenerator generator, Schema schema) {
+  JsonLinesWriter(JsonGenerator generator, Schema schema) {
     this.generator = generator;
     names = schema.getNames().stream().map(SerializedString::new).toArray(SerializedString[]::new);
     lastTimestamps = new long[names.length];
@@ -71,7 +71,7 @@ public final class JsonLinesWriter implements Closeable {
     generator.close();
   }
 
-  private void writeObject(Batch batch, int row) throws IOException {
+  void writeObject(Batch batch, int row) throws IOException {
     generator.writeStartObject();
     for (int field = 0; field < names.length; field++) {
       generator.writeFieldName(names[field]);

@@ -9,6 +9,9 @@ import io.sealflow.transport.Credential;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +35,10 @@ public final class GatewayHandler implements HttpServer.Handler {
 
   private static final String PRODUCER = "/v1/sources/([^/]+)/producers/([^/]+)";
   private static final String SUBSCRIPTION = "/v1/sinks/([^/]+)/subscriptions/([^/]+)";
+
+  private static final String KEYS = "/v1/sinks/([^/]+)/keys";
+  private static final int KEYS_SEGMENT_COUNT = 5;
+  private static final Pattern LOOKUP_PATH = Pattern.compile(KEYS + "(/.*)?");
 
   private interface Endpoint {
     void serve(Request request, String first, String second)
@@ -97,7 +104,10 @@ public final class GatewayHandler implements HttpServer.Handler {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
         request.receiveBody(uploadMemory);
-        request.acquirePermit(permits);
+        // A lookup needs little memory, and must not queue behind reads that wait for records.
+        if (!LOOKUP_PATH.matcher(exchange.getUri().getRawPath()).matches()) {
+          request.acquirePermit(permits);
+        }
         request.checkCredential();
         dispatchRequest(request, exchange.getMethod(), exchange.getUri().getRawPath());
       } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -139,9 +149,21 @@ public final class GatewayHandler implements HttpServer.Handler {
   }
 
   private static String decodeSegment(Matcher path, int group) {
-    return group > path.groupCount()
-        ? ""
-        : URLDecoder.decode(path.group(group).replace("+", "%2B"), StandardCharsets.UTF_8);
+    return group > path.groupCount() ? "" : decodeText(path.group(group));
+  }
+
+  private static String decodeText(String segment) {
+    return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+  }
+
+  /**
+   * Returns the segments after {@link #KEYS}, each of which may be empty or hold an encoded slash.
+   */
+  private static List<@Nullable String> decodeKey(Request request) {
+    return Arrays.stream(request.getRawPath().split("/", -1))
+        .skip(KEYS_SEGMENT_COUNT)
+        .<@Nullable String>map(GatewayHandler::decodeText)
+        .toList();
   }
 
   private static Endpoint limitControllerCalls(FailFastSemaphore permits, Endpoint endpoint) {
@@ -151,6 +173,22 @@ public final class GatewayHandler implements HttpServer.Handler {
         endpoint.serve(request, first, second);
       }
     };
+  }
+
+  private static List<Route> createLookupRoutes(SealflowClient client) {
+    LookupEndpoints lookups =
+        new LookupEndpoints(client, new MemoryPool(HEAP_BYTES / 16, SMALL_REQUEST_BYTES));
+    return List.of(
+        new Route(
+            "GET",
+            KEYS + "/.*",
+            LookupEndpoints.PARAMETERS,
+            (request, sink, _) -> lookups.lookUpKey(request, sink, decodeKey(request))),
+        new Route(
+            "POST",
+            KEYS,
+            LookupEndpoints.PARAMETERS,
+            (request, sink, _) -> lookups.lookUpKeys(request, sink)));
   }
 
   private synchronized List<Route> getRoutes() {
@@ -166,40 +204,39 @@ public final class GatewayHandler implements HttpServer.Handler {
           new SinkEndpoints(
               client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES), subscriptionReadPermits);
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
-      routes =
-          List.of(
-              new Route("GET", "/", List.of(), (request, _, _) -> status.sendPage(request)),
-              new Route(
-                  "GET", "/v1/status", List.of(), (request, _, _) -> status.sendStatus(request)),
-              new Route(
-                  "GET",
-                  "/report",
-                  List.of(),
-                  limitControllerCalls(
-                      reportPermits, (request, _, _) -> status.sendReport(request))),
-              new Route("GET", PRODUCER, List.of(), producers::describeProducer),
-              new Route("PUT", PRODUCER, List.of("previous_epoch"), producers::openSession),
-              new Route(
-                  "POST",
-                  PRODUCER + "/events",
-                  List.of("first_sequence", "session"),
-                  producers::saveEvents),
-              new Route("POST", PRODUCER + "/seal", List.of("session"), producers::saveMark),
-              new Route(
-                  "GET",
-                  "/v1/sinks/([^/]+)",
-                  List.of("cursor", "subscription", "limit", "wait_ms"),
-                  (request, sink, _) -> sinks.readRecords(request, sink)),
-              new Route(
-                  "PUT",
-                  SUBSCRIPTION,
-                  List.of("cursor"),
-                  limitControllerCalls(controllerPermits, sinks::commitSubscription)),
-              new Route(
-                  "DELETE",
-                  SUBSCRIPTION,
-                  List.of(),
-                  limitControllerCalls(controllerPermits, sinks::deleteSubscription)));
+      routes = new ArrayList<>(createLookupRoutes(client));
+      Collections.addAll(
+          routes,
+          new Route("GET", "/", List.of(), (request, _, _) -> status.sendPage(request)),
+          new Route("GET", "/v1/status", List.of(), (request, _, _) -> status.sendStatus(request)),
+          new Route(
+              "GET",
+              "/report",
+              List.of(),
+              limitControllerCalls(reportPermits, (request, _, _) -> status.sendReport(request))),
+          new Route("GET", PRODUCER, List.of(), producers::describeProducer),
+          new Route("PUT", PRODUCER, List.of("previous_epoch"), producers::openSession),
+          new Route(
+              "POST",
+              PRODUCER + "/events",
+              List.of("first_sequence", "session"),
+              producers::saveEvents),
+          new Route("POST", PRODUCER + "/seal", List.of("session"), producers::saveMark),
+          new Route(
+              "GET",
+              "/v1/sinks/([^/]+)",
+              List.of("cursor", "subscription", "limit", "wait_ms"),
+              (request, sink, _) -> sinks.readRecords(request, sink)),
+          new Route(
+              "PUT",
+              SUBSCRIPTION,
+              List.of("cursor"),
+              limitControllerCalls(controllerPermits, sinks::commitSubscription)),
+          new Route(
+              "DELETE",
+              SUBSCRIPTION,
+              List.of(),
+              limitControllerCalls(controllerPermits, sinks::deleteSubscription)));
     }
     return routes;
   }

@@ -42,7 +42,7 @@ final class HttpFailure extends RuntimeException {
 
   static int getStatus(String code) {
     return switch (code) {
-      case "INVALID_REQUEST", "INVALID_CURSOR" -> 400;
+      case "INVALID_REQUEST", "INVALID_CURSOR", "NO_KEY", "INVALID_KEY" -> 400;
       case "PERMISSION_DENIED" -> 403;
       case "UNKNOWN_SINK", "NOT_FOUND" -> 404;
       case "WINDOW_SEALED",

@@ -74,6 +74,10 @@ final class Request {
     return Duration.ofNanos(System.nanoTime() - arrivalNanos);
   }
 
+  String getRawPath() {
+    return exchange.getUri().getRawPath();
+  }
+
   Principal getPrincipal() {
     return principal;
   }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the top level of a pipeline file and resolves the names of streams. */
 final class PipelineReader {
@@ -30,6 +31,9 @@ final class PipelineReader {
   private final Map<String, Schema> sourceSchemas = new HashMap<>();
   private final Set<String> streams = new LinkedHashSet<>();
   private final Set<String> names = new HashSet<>();
+
+  /** By stream, the keys of sinks, which are resolved once all schemas are known. */
+  private final Map<String, Node> sinkKeys = new HashMap<>();
 
   /** The sources and components that have an error; a reference to one is not a further error. */
   private final Set<String> invalidNames = new HashSet<>();
@@ -66,8 +70,39 @@ final class PipelineReader {
     errors.setComponent(null);
     List<Sink> sinks = readSinks();
     List<Component> components = readComponents(definitions, tables, cache);
+    Map<String, Schema> schemas = new HashMap<>(sourceSchemas);
+    components.forEach(
+        component ->
+            component
+                .getOutputs()
+                .forEach(output -> schemas.put(output.stream(), output.schema())));
     return new Pipeline(
-        name, sources, components, sinks, values.parser().getZoneReader().getZones(), rules);
+        name,
+        sources,
+        components,
+        sinks.stream()
+            .map(sink -> errors.getOrDefault(() -> readKey(sink, schemas.get(sink.stream())), sink))
+            .toList(),
+        values.parser().getZoneReader().getZones(),
+        rules);
+  }
+
+  /** Returns {@code sink} with its key. {@code schema} is null if the stream has an error. */
+  private Sink readKey(Sink sink, @Nullable Schema schema) {
+    Node key = sinkKeys.get(sink.stream());
+    if (key == null || schema == null) {
+      return sink;
+    }
+    if (key.asList("key").isEmpty()) {
+      errors.add(
+          ErrorCode.INVALID_VALUE,
+          key.position(),
+          "the 'key' of the sink '" + sink.stream() + "' is empty; list at least one field");
+    }
+    return new Sink(
+        sink.stream(),
+        sink.retention(),
+        values.readFieldList(key, "key", schema, "the sink '" + sink.stream() + "'"));
   }
 
   private <T> List<T> readEntries(String key, Function<Node.Entry, T> reader) {
@@ -157,14 +192,19 @@ final class PipelineReader {
     Node stream = item;
     Node retention = null;
     if (item instanceof Node.Mapping details) {
-      details.checkKeys(List.of("stream", "retention"), errors);
+      details.checkKeys(List.of("stream", "retention", "key"), errors);
       stream = details.require("stream");
       retention = details.find("retention");
+      Node key = details.find("key");
+      if (key != null) {
+        sinkKeys.put(stream.asScalar("sinks").text(), key);
+      }
     }
     checkStream(stream.asScalar("sinks"));
     return new Sink(
         stream.asScalar("sinks").text(),
-        retention == null ? null : ValueReader.readDuration(retention, "retention"));
+        retention == null ? null : ValueReader.readDuration(retention, "retention"),
+        List.of());
   }
 
   private List<Component> readComponents(

@@ -102,7 +102,8 @@ class PipelineLoaderTest {
                 new Source.SealTime("day", "time", TimeMapping.IDENTITY.appendWindow(86_400_000))));
     assertThat(source.producers().names()).containsExactly("east", "west");
     assertThat(source.producers().sessionTimeout()).isEqualTo(Producers.NEVER);
-    assertThat(pipeline.sinks()).containsExactly(new Sink("events", Duration.ofHours(2)));
+    assertThat(pipeline.sinks())
+        .containsExactly(new Sink("events", Duration.ofHours(2), List.of()));
   }
 
   @Test

@@ -83,6 +83,8 @@ public record CheckedChange(
       refusals.add(String.valueOf(refusal.getMessage()));
       lines.add("REFUSED: " + refusal.getMessage());
     }
+    var tables = new TableChanges(status, topology, report.keptSeals(), overrides.accepted);
+    tables.addFindings(refusals, lines);
     boolean hasOtherRetention =
         !status.deployment().withRetentionsOf(topology).equals(status.deployment());
     boolean hasEqualFiles = RetentionChanges.areEqualApartFromRetention(running, bundle);
@@ -111,7 +113,7 @@ public record CheckedChange(
             active.number(),
             report.bundle(),
             topology,
-            findStarts(report, pipeline, status),
+            findStarts(report, tables, pipeline, status),
             List.copyOf(status.presentTimes().keySet()),
             status.sourcesSealedAhead(),
             changesOnlyRetention,
@@ -157,8 +159,9 @@ public record CheckedChange(
 
   /** A corrected shard changes its jars also if the new ones are those of the active version. */
   private static Map<String, ComponentStart> findStarts(
-      ChangeReport report, CompiledPipeline pipeline, VersionStatus status) {
+      ChangeReport report, TableChanges tables, CompiledPipeline pipeline, VersionStatus status) {
     Map<String, ComponentStart> starts = report.getHandoverStarts();
+    starts.putAll(tables.getStarts());
     if (status.hasCorrectedShards()) {
       starts.replaceAll(
           (name, start) ->

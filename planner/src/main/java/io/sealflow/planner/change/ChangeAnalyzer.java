@@ -2,6 +2,8 @@ package io.sealflow.planner.change;
 
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.SealTerms;
+import io.sealflow.analyzer.StreamAnalysis;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,7 +183,16 @@ public final class ChangeAnalyzer {
         StoredPlans.attach(after.bundle(), plan),
         plan.graph(),
         restoredNames.stream().filter(name -> !details.hasEqualLogic(name)).toList(),
-        versionPlanner.findDrainedComponents());
+        versionPlanner.findDrainedComponents(),
+        after.analysis().tables().stream()
+            .map(TableAnalysis::sink)
+            .filter(this::keepsSeals)
+            .collect(Collectors.toSet()));
+  }
+
+  private boolean keepsSeals(String stream) {
+    StreamAnalysis previous = before.analysis().streams().get(stream);
+    return previous != null && previous.terms().equals(after.analysis().getStream(stream).terms());
   }
 
   private Plan createPlan(Map<String, ComponentChange> changes, StateHistory history) {
@@ -344,7 +356,11 @@ public final class ChangeAnalyzer {
   }
 
   private void checkName(String name) {
-    if (!before.hasComponent(name) && !after.hasComponent(name)) {
+    boolean isTable =
+        acceptedNames.contains(name)
+            && (before.analysis().findTable(name) != null
+                || after.analysis().findTable(name) != null);
+    if (!before.hasComponent(name) && !after.hasComponent(name) && !isTable) {
       throw new IllegalArgumentException(
           "neither the running nor the new pipeline has a component '" + name + "'");
     }

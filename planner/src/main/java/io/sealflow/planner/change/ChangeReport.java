@@ -22,13 +22,15 @@ import java.util.TreeMap;
  * @param settledComponents the restored components whose logic changes
  * @param drainedComponents by component in which no record may wait at the switch, the components
  *     whose new code or state expiry such a record would reach
+ * @param keptSeals the sinks with a table whose streams keep their seal terms
  */
 public record ChangeReport(
     List<ComponentChange> components,
     Bundle bundle,
     StreamGraph graph,
     List<String> settledComponents,
-    Map<String, Set<String>> drainedComponents) {
+    Map<String, Set<String>> drainedComponents,
+    Set<String> keptSeals) {
   /** Returns a sentence for each refused component, with the reason and the remedy. */
   public List<String> getRefusals() {
     return components.stream()

@@ -6,6 +6,8 @@ import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Recognizes an edit of the retention of sinks, which no shard needs to know. */
 public final class RetentionChanges {
@@ -15,6 +17,7 @@ public final class RetentionChanges {
   public static boolean areEqualApartFromRetention(Bundle first, Bundle second) {
     return describeDefinitions(first).equals(describeDefinitions(second))
         && getSinkNames(first).equals(getSinkNames(second))
+        && getKeys(first).equals(getKeys(second))
         && PlannerOptions.parse(first.options()).equals(PlannerOptions.parse(second.options()))
         && Arrays.deepEquals(first.jars().toArray(), second.jars().toArray())
         && StoredPlans.parseDocument(first).getTableNames().stream()
@@ -28,6 +31,10 @@ public final class RetentionChanges {
 
   private static List<Sink> getDeclaredSinks(Bundle bundle) {
     return StoredPlans.read(bundle).graph().getPipeline().sinks();
+  }
+
+  private static Map<String, List<String>> getKeys(Bundle bundle) {
+    return getDeclaredSinks(bundle).stream().collect(Collectors.toMap(Sink::stream, Sink::key));
   }
 
   private static List<String> getSinkNames(Bundle bundle) {

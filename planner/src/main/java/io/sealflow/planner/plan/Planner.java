@@ -1,8 +1,11 @@
 package io.sealflow.planner.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Producers;
@@ -26,6 +29,7 @@ import io.sealflow.protocol.topology.Output;
 import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -40,10 +44,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the stages, feeds, outputs and sinks of an analyzed pipeline. */
 public final class Planner {
+  private static final String ORDER_NAME = "$ordered";
+
+  private final Analysis analysis;
   private final Pipeline pipeline;
   private final AnalyzedGraph graph;
   private final OperatorCatalog catalog;
@@ -59,14 +67,22 @@ public final class Planner {
   private final List<StagePlan> stagePlans = new ArrayList<>();
   private final List<PendingFeed> feeds = new ArrayList<>();
 
-  /** A feed whose origin may be the output of a later stage. */
-  private record PendingFeed(Plan.FeedPlan plan, int stage, boolean awaited) {}
+  /**
+   * A feed. Without {@code origin}, it reads the stream of {@code plan}, perhaps of a later stage.
+   */
+  private record PendingFeed(
+      Plan.FeedPlan plan, @Nullable LogGroup origin, int stage, boolean awaited) {
+    PendingFeed(Plan.FeedPlan plan, int stage, boolean awaited) {
+      this(plan, null, stage, awaited);
+    }
+  }
 
   private Planner(
       Analysis analysis,
       OperatorCatalog catalog,
       PlannerOptions options,
       List<WindowStart> windowStarts) {
+    this.analysis = analysis;
     this.catalog = catalog;
     this.options = options;
     pipeline = analysis.pipeline();
@@ -80,7 +96,16 @@ public final class Planner {
             .forEach(input -> readOrigins.addAll(graph.getStreams().getOrigins(input.stream())));
       }
     }
-    demand = new StepDemand(graph, tasks);
+    getOrderedTables()
+        .forEach(table -> readOrigins.addAll(graph.getStreams().getOrigins(table.sink())));
+    demand =
+        new StepDemand(
+            graph,
+            tasks,
+            analysis.tables().stream()
+                .map(TableAnalysis::sink)
+                .filter(this::hasSealedTable)
+                .toList());
     shardCounts = new ShardCounts(analysis, graph, options);
   }
 
@@ -111,10 +136,17 @@ public final class Planner {
     }
     new StageGrouper(graph, options, demand).groupTasks(tasks, shardCounts).forEach(this::addStage);
     sources.forEach(source -> addSourceStage(source.name()));
+    getOrderedTables().forEach(table -> addOrderStage(table.sink()));
+    analysis.tables().forEach(table -> addTableStage(table.sink()));
     shardCounts.checkAllNamesUsed();
     List<Feed> topologyFeeds =
         feeds.stream()
-            .map(feed -> new Feed(getLogGroup(feed.plan().origin()), feed.stage(), feed.awaited()))
+            .map(
+                feed ->
+                    new Feed(
+                        feed.origin() == null ? getLogGroup(feed.plan().origin()) : feed.origin(),
+                        feed.stage(),
+                        feed.awaited()))
             .toList();
     Topology topology =
         new Topology(
@@ -267,9 +299,9 @@ public final class Planner {
     }
     Map<String, Integer> sinkOutputs = new LinkedHashMap<>();
     for (String stream : graph.getStreams().getDerivedStreams(origin)) {
-      if (stream.equals(origin) && isSink(stream) && !isVersioned) {
+      if (stream.equals(origin) && isDirectSink(stream) && !isVersioned) {
         getSink(stream).outputs().add(output);
-      } else if (isSink(stream)) {
+      } else if (isDirectSink(stream)) {
         sinkOutputs.put(stream, addSinkOutput(stream, origin));
       }
     }
@@ -286,6 +318,8 @@ public final class Planner {
     if (pipeline.rules() == RuleVersion.V1
         || schema.size() == 0
         || isSink(origin)
+        || getOrderedTables()
+            .anyMatch(table -> graph.getStreams().getOrigins(table.sink()).contains(origin))
         || needsErrorOutput(origin, true)) {
       return schema;
     }
@@ -302,10 +336,11 @@ public final class Planner {
     int firstFeed = feeds.size();
     List<Shuffle> shuffles = new ArrayList<>();
     for (String stream : graph.getStreams().getDerivedStreams(source)) {
-      if (isSink(stream)) {
+      if (isDirectSink(stream)) {
         shuffles.add(new Shuffle.SinkRecords(stream, addSinkOutput(stream, source)));
       }
     }
+    boolean isAwaited = outputs.stream().skip(firstOutput).anyMatch(Output::marksSteps);
     int shardCount = shuffles.isEmpty() ? 1 : shardCounts.chooseSourceCount(source);
     if (needsErrorOutput(source, false)) {
       shuffles.add(new Shuffle.Errors(addSinkOutput(Sink.ERRORS, source)));
@@ -314,11 +349,10 @@ public final class Planner {
       return;
     }
     for (int index = 0; index < shuffles.size(); index++) {
-      feeds.add(new PendingFeed(new Plan.FeedPlan(source, index), stages.size(), false));
+      feeds.add(new PendingFeed(new Plan.FeedPlan(source, index), stages.size(), isAwaited));
     }
-    stagePlans.add(
-        new StagePlan(List.of(), shuffles, Speculations.NONE, Map.of(), Map.of(), Map.of()));
-    stages.add(
+    addStageWithoutTasks(
+        shuffles,
         new Stage(
             source,
             Stage.Mode.ARRIVAL,
@@ -326,7 +360,82 @@ public final class Planner {
             List.of(),
             IntStream.range(firstFeed, feeds.size()).boxed().toList(),
             IntStream.range(firstOutput, outputs.size()).boxed().toList(),
+            isAwaited ? List.of(getLogGroup(source).index()) : List.of()));
+  }
+
+  /** Adds the stage that writes the records of {@code sink} in the order of a sequencer. */
+  private void addOrderStage(String sink) {
+    int firstFeed = feeds.size();
+    for (String origin : graph.getStreams().getOrigins(sink)) {
+      feeds.add(new PendingFeed(new Plan.FeedPlan(origin, 0), stages.size(), false));
+    }
+    int firstOutput = outputs.size();
+    List<Shuffle> shuffles =
+        new ArrayList<>(List.of(new Shuffle.SinkRecords(sink, addSinkOutput(sink, ORDER_NAME))));
+    if (StringGrowth.canExceedRowLimit(graph.getStreams(), sink)) {
+      shuffles.add(new Shuffle.Errors(addSinkOutput(Sink.ERRORS, sink + "." + ORDER_NAME)));
+    }
+    addStageWithoutTasks(
+        shuffles,
+        new Stage(
+            sink + "." + ORDER_NAME,
+            Stage.Mode.ORDER,
+            shardCounts.chooseTableCount(sink),
+            List.of(),
+            IntStream.range(firstFeed, feeds.size()).boxed().toList(),
+            IntStream.range(firstOutput, outputs.size()).boxed().toList(),
             List.of()));
+  }
+
+  private void addTableStage(String sink) {
+    int firstFeed = feeds.size();
+    for (int output : getSink(sink).outputs()) {
+      feeds.add(
+          new PendingFeed(
+              new Plan.FeedPlan(outputs.get(output).name(), Plan.FeedPlan.NO_SHUFFLE),
+              new LogGroup(LogGroup.Kind.OUTPUT, output),
+              stages.size(),
+              hasSealedTable(sink)));
+    }
+    String name = SinkKey.getTableName(sink);
+    List<Integer> stepSources =
+        requireNonNull(getSink(sink).key()).seals().stream()
+            .map(seal -> getLogGroup(seal.source()).index())
+            .distinct()
+            .sorted()
+            .toList();
+    addStageWithoutTasks(
+        List.of(),
+        new Stage(
+            name,
+            Stage.Mode.TABLE,
+            shardCounts.chooseTableCount(sink),
+            List.of(name),
+            IntStream.range(firstFeed, feeds.size()).boxed().toList(),
+            List.of(),
+            stepSources));
+  }
+
+  private void addStageWithoutTasks(List<Shuffle> shuffles, Stage stage) {
+    stagePlans.add(
+        new StagePlan(List.of(), shuffles, Speculations.NONE, Map.of(), Map.of(), Map.of()));
+    stages.add(stage);
+  }
+
+  private Stream<TableAnalysis> getOrderedTables() {
+    return analysis.tables().stream()
+        .filter(table -> table.getCoordination() == Coordination.ORDER);
+  }
+
+  /** Returns whether the table of {@code sink} needs the step markers of the sink's logs. */
+  private boolean hasSealedTable(String sink) {
+    TableAnalysis table = analysis.findTable(sink);
+    return table != null && table.timeField() != null;
+  }
+
+  /** Returns whether {@code stream} is a sink that the stages of its origins write. */
+  private boolean isDirectSink(String stream) {
+    return isSink(stream) && getOrderedTables().noneMatch(table -> table.sink().equals(stream));
   }
 
   /** Returns whether an inline component can fail, or a row can be too large for its output log. */
@@ -340,13 +449,16 @@ public final class Planner {
   }
 
   private void addSink(String name, Schema schema, long retentionMillis) {
-    sinks.put(name, new Sink(name, schema, new ArrayList<>(), retentionMillis));
+    TableAnalysis table = analysis.findTable(name);
+    SinkKey key = table == null ? null : SinkKeys.createKey(table, graph.getTerms(name));
+    sinks.put(name, new Sink(name, schema, new ArrayList<>(), retentionMillis, key));
   }
 
   /** Adds an output of the current stage to {@code sink}, for rows that stem from {@code from}. */
   private int addSinkOutput(String sink, String from) {
     getSink(sink).outputs().add(outputs.size());
-    outputs.add(new Output(sink + "@" + from, stages.size(), getSink(sink).schema(), false));
+    outputs.add(
+        new Output(sink + "@" + from, stages.size(), getSink(sink).schema(), hasSealedTable(sink)));
     return outputs.size() - 1;
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.plan.Task;
+import io.sealflow.protocol.topology.SinkKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,12 @@ final class ShardCounts {
   /** Returns the count for the stage that copies the rows of {@code source} to sinks. */
   int chooseSourceCount(String source) {
     return chooseCount(List.of(source), estimatesRates ? rates.getFraction(source) : 1);
+  }
+
+  /** Returns the count for the table of {@code sink}, and for the stage that orders its records. */
+  int chooseTableCount(String sink) {
+    return chooseCount(
+        List.of(SinkKey.getTableName(sink)), estimatesRates ? rates.getFraction(sink) : 1);
   }
 
   /** Throws if an option sets the shards of a name for which no count was chosen. */

@@ -22,7 +22,8 @@ final class StepDemand {
   private final Set<String> markedStreams = new HashSet<>();
   private final Deque<String> pendingStreams = new ArrayDeque<>();
 
-  StepDemand(AnalyzedGraph graph, List<Task> tasks) {
+  /** {@code tableStreams} are the sinks whose tables await steps. */
+  StepDemand(AnalyzedGraph graph, List<Task> tasks, List<String> tableStreams) {
     this.graph = graph;
     Map<String, Task> producers = new HashMap<>();
     for (Task task : tasks) {
@@ -31,6 +32,7 @@ final class StepDemand {
           .filter(input -> isNeededByTask(task, input))
           .forEach(input -> await(task, input));
     }
+    tableStreams.forEach(this::markOrigins);
     while (!pendingStreams.isEmpty()) {
       String stream = pendingStreams.remove();
       Task task = producers.get(stream);
@@ -53,10 +55,14 @@ final class StepDemand {
   private void await(Task task, Task.Input input) {
     if (!graph.getTerms(input.stream()).isEmpty()
         && awaitedInputs.add(new AwaitedInput(task, input.index()))) {
-      graph.getStreams().getOrigins(input.stream()).stream()
-          .filter(markedStreams::add)
-          .forEach(pendingStreams::add);
+      markOrigins(input.stream());
     }
+  }
+
+  private void markOrigins(String stream) {
+    graph.getStreams().getOrigins(stream).stream()
+        .filter(markedStreams::add)
+        .forEach(pendingStreams::add);
   }
 
   private boolean isNeededByTask(Task task, Task.Input input) {

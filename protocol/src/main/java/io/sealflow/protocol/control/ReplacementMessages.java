@@ -90,6 +90,7 @@ public final class ReplacementMessages implements MessageCatalog {
    * @param unboundedSources those whose last event time is only assumed
    * @param sourcesSealedAhead those with a seal beyond their last event time, as at their end
    * @param hasCorrectedShards whether shards of the active version have got other jars than its own
+   * @param truncatedSinks those that have deleted records
    */
   public record VersionStatus(
       Deployment deployment,
@@ -99,7 +100,8 @@ public final class ReplacementMessages implements MessageCatalog {
       Map<String, Long> presentTimes,
       List<String> unboundedSources,
       List<String> sourcesSealedAhead,
-      boolean hasCorrectedShards) {
+      boolean hasCorrectedShards,
+      List<String> truncatedSinks) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);
     }

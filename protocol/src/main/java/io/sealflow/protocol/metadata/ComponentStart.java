@@ -17,7 +17,12 @@ public enum ComponentStart {
    * As RESTORED_SETTLED, but its waiting records would reach new custom code. The switch is
    * cancelled if it has any.
    */
-  RESTORED_DRAINED;
+  RESTORED_DRAINED,
+  /**
+   * The table of a sink starts from all the sink's records. The replacement is refused if some are
+   * deleted. A table that is {@link #EMPTY} starts from those that are retained.
+   */
+  REBUILT;
 
   public boolean isRestored() {
     return this == RESTORED || isSettled();

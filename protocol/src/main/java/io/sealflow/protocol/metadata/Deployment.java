@@ -65,10 +65,7 @@ public record Deployment(
         storedTopology.sinks().stream()
             .map(
                 sink ->
-                    new Sink(
-                        sink.name(),
-                        sink.schema(),
-                        sink.outputs(),
+                    sink.withRetention(
                         retentions.getOrDefault(sink.name(), sink.retentionMillis())))
             .toList();
     Topology topology =

@@ -11,6 +11,11 @@ public record HistoryPosition(Timeline timeline, long version) {
     return timeline == null ? UNKNOWN : new HistoryPosition(timeline, metadata.getVersion());
   }
 
+  /** Returns whether {@code metadata} shows that its history lacks this position. */
+  public boolean hasDiverged(ClusterMetadata metadata) {
+    return timeline.number() <= getLatest(metadata).timeline.number() && !isContainedIn(metadata);
+  }
+
   /**
    * Returns false if the history of {@code metadata} has diverged before this position, or if that
    * copy has not reached the timeline yet. A timeline whose record is deleted counts as contained.

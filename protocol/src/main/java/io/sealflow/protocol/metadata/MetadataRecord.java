@@ -33,6 +33,7 @@ public sealed interface MetadataRecord
         ProducerOpening,
         HeldSources,
         ReleasedCursorAcceptance,
-        ControllerSet {
+        ControllerSet,
+        SinkExpiry {
   RecordKey getKey();
 }

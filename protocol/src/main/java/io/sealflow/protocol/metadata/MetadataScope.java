@@ -48,6 +48,7 @@ public enum MetadataScope {
           PRODUCER_OPENING,
           RETENTION_SAMPLE,
           RETENTION_CLOCK,
+          SINK_EXPIRY,
           RETIRED_PRODUCER,
           DIGEST_ARCHIVE,
           RELEASED_LOG_ENDS,

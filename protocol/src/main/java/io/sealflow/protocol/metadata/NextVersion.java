@@ -61,7 +61,7 @@ public record NextVersion(Topology topology, PipelineVersion version) {
             outputIds,
             sourceIds,
             planned.sinks().stream()
-                .map(sink -> withOutputs(sink, toIds(sink.outputs(), outputIds)))
+                .map(sink -> sink.withOutputs(toIds(sink.outputs(), outputIds)))
                 .toList(),
             Barrier.ORIGIN,
             Map.of(),
@@ -189,12 +189,8 @@ public record NextVersion(Topology topology, PipelineVersion version) {
   /** A removed sink stays without outputs, so that its remaining records can be read. */
   private static List<Sink> mergeSinks(List<Sink> deployed, PipelineVersion version) {
     Map<String, Sink> sinks = new LinkedHashMap<>();
-    deployed.forEach(sink -> sinks.put(sink.name(), withOutputs(sink, List.of())));
+    deployed.forEach(sink -> sinks.put(sink.name(), sink.withOutputs(List.of())));
     version.sinks().forEach(sink -> sinks.put(sink.name(), sink));
     return List.copyOf(sinks.values());
-  }
-
-  private static Sink withOutputs(Sink sink, List<Integer> outputs) {
-    return new Sink(sink.name(), sink.schema(), outputs, sink.retentionMillis());
   }
 }

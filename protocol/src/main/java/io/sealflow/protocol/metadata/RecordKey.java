@@ -37,7 +37,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PRODUCER_OPENING,
     HELD_SOURCES,
     RELEASED_CURSOR_ACCEPTANCE,
-    CONTROLLER_SET
+    CONTROLLER_SET,
+    SINK_EXPIRY
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -40,7 +40,17 @@ public record Stage(
      * The only feed comes from an ordered stage with the same shard count, and shard i reads only
      * log i, in offset order, with steps applied at their markers. Outputs are computed logs.
      */
-    INHERITED_ORDER;
+    INHERITED_ORDER,
+    /**
+     * The table of a sink with a {@link SinkKey}. Every shard reads the stored entries of all the
+     * sink's logs and keeps its own keys. It has no output, and no engine of the pipeline.
+     */
+    TABLE;
+
+    /** Returns whether the servers of the feeds compute and shard their rows. */
+    public boolean readsRows() {
+      return this != TABLE;
+    }
 
     /** Returns whether outputs are written logs with one writer; otherwise they are computed. */
     public boolean hasWrittenOutputs() {

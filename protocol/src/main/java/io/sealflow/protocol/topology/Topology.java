@@ -35,6 +35,13 @@ public record Topology(
             .allMatch(shard -> shard < markers.length && markers[shard] >= step.number());
   }
 
+  /**
+   * Returns whether the servers of {@code feed} compute its rows, which those of a table do not.
+   */
+  public boolean hasRowFeed(int feed) {
+    return stages.get(feeds.get(feed).stage()).mode().readsRows();
+  }
+
   /** Returns the group of the cuts that order the outputs of {@code stage}, or null. */
   public @Nullable LogGroup findCutGroup(int stage) {
     Stage ordered = stages.get(stage);

@@ -38,7 +38,9 @@ final class SpanEvaluator {
     topology = pipeline.getTopology();
     loopEvaluator = pipeline.createEvaluator(origin);
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
-      if (pipeline.hasFeed(feed) && topology.feeds().get(feed).origin().equals(origin)) {
+      if (pipeline.hasFeed(feed)
+          && topology.feeds().get(feed).origin().equals(origin)
+          && topology.hasRowFeed(feed)) {
         Stage stage = getStage(feed);
         for (int shard = 0;
             shard < (stage.mode().readsOneLog() ? 1 : stage.shardCount());

@@ -59,6 +59,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "Add producer groups and up to 31 leases.")
   private boolean hasGroups;
 
+  @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
+  private boolean hasLookups;
+
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
@@ -71,9 +74,10 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    if (Stream.of(replaces, hasPoisonRecords, hasGroups).filter(isSet -> isSet).count() > 1) {
+    if (Stream.of(replaces, hasPoisonRecords, hasGroups, hasLookups).filter(isSet -> isSet).count()
+        > 1) {
       throw new CommandException(
-          ExitStatus.USAGE, "--groups, --replace and --poison exclude each other");
+          ExitStatus.USAGE, "--groups, --lookups, --replace and --poison exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -120,6 +124,9 @@ final class SimulateCommand implements Callable<Integer> {
   private SeedRunner.Scenario getScenario() {
     if (hasPoisonRecords) {
       return SeedRunner.Scenario.POISON_RECORDS;
+    }
+    if (hasLookups) {
+      return SeedRunner.Scenario.LOOKUPS;
     }
     if (hasGroups) {
       return SeedRunner.Scenario.GROUPS;

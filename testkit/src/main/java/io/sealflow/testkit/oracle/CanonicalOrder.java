@@ -77,7 +77,7 @@ final class CanonicalOrder {
     return isRounded ? Times.roundDown(value) : value;
   }
 
-  private static int compareFields(List<@Nullable Object> left, List<@Nullable Object> right) {
+  static int compareFields(List<@Nullable Object> left, List<@Nullable Object> right) {
     int order = 0;
     for (int index = 0; order == 0 && index < left.size(); index++) {
       order = compareValues(left.get(index), right.get(index));

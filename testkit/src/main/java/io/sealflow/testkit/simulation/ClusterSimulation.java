@@ -6,15 +6,18 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -40,7 +43,8 @@ final class ClusterSimulation {
   private final QuorumMonitor quorums;
   private final StepMonitor steps;
   private final TruncationMonitor truncations = new TruncationMonitor();
-  private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
+  private final List<BiConsumer<ClusterMetadata, MetadataChange>> metadataListeners =
+      new ArrayList<>();
 
   ClusterSimulation(Simulation simulation, SimulatedPipeline pipeline) {
     this(simulation, new PipelineCache(), pipeline);
@@ -90,13 +94,35 @@ final class ClusterSimulation {
     return workload;
   }
 
+  DeliveryChecker getDeliveries() {
+    return checker;
+  }
+
   FaultInjector getFaults() {
     return faults;
   }
 
   /** Calls {@code listener} for every change on every node. */
   void addMetadataListener(Consumer<MetadataChange> listener) {
-    metadataListeners.add(listener);
+    addMetadataObserver((_, change) -> listener.accept(change));
+  }
+
+  /** As {@link #addMetadataListener}, with that node's metadata. */
+  void addMetadataObserver(BiConsumer<ClusterMetadata, MetadataChange> observer) {
+    metadataListeners.add(observer);
+  }
+
+  /** Returns the latest metadata that any node has. */
+  ClusterMetadata getMetadata() {
+    return simulation.getNodes().stream()
+        .map(node -> cluster.getAssembly(node).getMetadata())
+        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
+        .orElseThrow();
+  }
+
+  boolean isReplacing() {
+    Replacement replacement = getMetadata().getReplacement();
+    return replacement != null && !replacement.phase().isFinished();
   }
 
   /** Reads a sink of the drained pipeline with a new consumer. */
@@ -221,7 +247,7 @@ final class ClusterSimulation {
     steps.observeMetadata(metadata, change);
     quorums.observeMetadata(change);
     truncations.observeMetadata(change);
-    metadataListeners.forEach(listener -> listener.accept(change));
+    metadataListeners.forEach(listener -> listener.accept(metadata, change));
     for (MembershipChange membership : change.getUpdated(MembershipChange.class)) {
       String source = pipeline.compiled().getTopology().sources().get(membership.source()).name();
       for (ProducerInput input : inputs) {

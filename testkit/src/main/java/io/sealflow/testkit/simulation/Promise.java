@@ -16,6 +16,8 @@ enum Promise {
   GAPLESS_SEQUENCE,
   /** A component waits for no coordination that the analyzer did not place. */
   NO_EXCESS_COORDINATION,
+  /** A lookup is answered with the last committed record before its cursor, and never goes back. */
+  CORRECT_LOOKUP,
   /** Once faults have ended, the cluster continues without an operator. */
   PROGRESS;
 

@@ -1,12 +1,10 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +39,7 @@ final class ReplacementScenario {
     replacer.start();
     run.runFaultRound(simulation.getRandom().nextInt(8) == 0);
     replacer.stop();
-    run.waitUntil("the last attempt", () -> replacer.isIdle() && !isReplacing());
+    run.waitUntil("the last attempt", () -> replacer.isIdle() && !run.isReplacing());
 
     PipelineVersion last =
         run.waitFor("a replacement without faults", replacer.replacePipeline(TIMEOUT));
@@ -51,7 +49,8 @@ final class ReplacementScenario {
     if (last.findSink(SimulatedPipeline.ADDED_TOTALS) != null) {
       checkAddedTotals();
     }
-    run.waitUntil("the retirement of earlier versions", () -> getMetadata().getHandover() == null);
+    run.waitUntil(
+        "the retirement of earlier versions", () -> run.getMetadata().getHandover() == null);
     return run.getFaults().getCounts();
   }
 
@@ -75,22 +74,10 @@ final class ReplacementScenario {
     }
   }
 
-  private ClusterMetadata getMetadata() {
-    return simulation.getNodes().stream()
-        .map(node -> run.getCluster().getAssembly(node).getMetadata())
-        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
-        .orElseThrow();
-  }
-
-  private boolean isReplacing() {
-    Replacement replacement = getMetadata().getReplacement();
-    return replacement != null && !replacement.phase().isFinished();
-  }
-
   /** The added component must emit exactly the windows that start after the earlier events. */
   private void checkAddedTotals() {
     PipelineVersion first =
-        getMetadata().getVersions().versions().stream()
+        run.getMetadata().getVersions().versions().stream()
             .filter(version -> version.findSink(SimulatedPipeline.ADDED_TOTALS) != null)
             .findFirst()
             .orElseThrow();

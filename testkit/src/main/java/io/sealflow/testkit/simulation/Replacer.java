@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.metadata.BundleEncoding;
@@ -13,8 +14,10 @@ import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,15 +81,34 @@ final class Replacer {
         .thenCompose(status -> replacements.replace(checkChange(status, bundle), timeout));
   }
 
+  CompletableFuture<PipelineVersion> addAllTables(Duration timeout) {
+    return replacePipeline(
+        variant.drawReplacement(random).withTableCount(SimulatedPipeline.TABLES.size()), timeout);
+  }
+
   private ReplacementClient.Change checkChange(VersionStatus status, Bundle bundle) {
     Bundle active = requireNonNull(bundles.get(status.deployment().fingerprint()));
     CheckedChange checked =
-        CheckedChange.check(status, active, bundle, CheckedChange.Overrides.NONE);
+        CheckedChange.check(status, active, bundle, acceptNewTables(status, bundle));
     if (!checked.refusals().isEmpty()) {
       throw new IllegalStateException("the change is refused: " + checked.refusals());
     }
     addBundle(checked.change().bundle());
     return checked.change();
+  }
+
+  /** The consumers have released records, so a new table has only the retained ones. */
+  private static CheckedChange.Overrides acceptNewTables(VersionStatus status, Bundle bundle) {
+    PipelineVersion active = status.getVersions().getActive();
+    Set<String> names =
+        StoredPlans.read(bundle).topology().sinks().stream()
+            .filter(
+                sink ->
+                    sink.key() != null
+                        && requireNonNull(active.findSink(sink.name())).key() == null)
+            .map(sink -> sink.name())
+            .collect(Collectors.toSet());
+    return new CheckedChange.Overrides(names, Set.of());
   }
 
   private void addBundle(Bundle bundle) {

@@ -34,7 +34,9 @@ public final class SeedRunner {
     /** See {@link PoisonScenario}. */
     POISON_RECORDS,
     /** See {@link GroupScenario}. */
-    GROUPS
+    GROUPS,
+    /** See {@link LookupScenario}. */
+    LOOKUPS
   }
 
   private final PipelineCache pipelines = new PipelineCache();
@@ -60,21 +62,23 @@ public final class SeedRunner {
     Map<Fault, Long> faultCounts = Map.of();
     Set<Replacement.Phase> faultedPhases = Set.of();
     try {
-      if (kind == Scenario.POISON_RECORDS) {
-        faultCounts = new PoisonScenario(simulation, pipelines, variant).runScenario();
-      } else if (kind == Scenario.GROUPS) {
-        faultCounts =
-            new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant)).runScenario();
-      } else if (kind == Scenario.REPLACEMENTS) {
-        ReplacementScenario scenario =
-            new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
-        faultCounts = scenario.runScenario();
-        faultedPhases = scenario.getFaultedPhases();
-      } else {
-        faultCounts =
-            new ClusterSimulation(simulation, pipelines, pipelines.getPipeline(variant))
-                .runScenario();
-      }
+      faultCounts =
+          switch (kind) {
+            case FAULTS ->
+                new ClusterSimulation(simulation, pipelines, pipelines.getPipeline(variant))
+                    .runScenario();
+            case POISON_RECORDS -> new PoisonScenario(simulation, pipelines, variant).runScenario();
+            case LOOKUPS -> new LookupScenario(simulation, pipelines, variant).runScenario();
+            case GROUPS ->
+                new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant))
+                    .runScenario();
+            case REPLACEMENTS -> {
+              ReplacementScenario scenario =
+                  new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
+              faultedPhases = scenario.getFaultedPhases();
+              yield scenario.runScenario();
+            }
+          };
     } catch (AssertionError | RuntimeException error) {
       failure = error;
       simulation.getNodes().forEach(SeedRunner::logMetrics);

@@ -26,6 +26,7 @@ record SimulatedPipeline(
    * @param hasStrings adds state with string keys, some of it released by prefix
    * @param hasAddedComponents adds {@link #ADDED_TOTALS}
    * @param jarRelease if not 0, adds {@link PoisonPipeline} with this release of its jar
+   * @param tableCount how many of {@link #TABLES} are declared
    */
   record Variant(
       boolean hasSecondSource,
@@ -36,7 +37,8 @@ record SimulatedPipeline(
       int shardCount,
       boolean combines,
       boolean hasAddedComponents,
-      int jarRelease) {
+      int jarRelease,
+      int tableCount) {
     /** Creates a variant for a first deployment. */
     Variant(
         boolean hasSecondSource,
@@ -55,12 +57,28 @@ record SimulatedPipeline(
           shardCount,
           combines,
           false,
+          0,
           0);
     }
 
     /** Returns a variant with the shards of this one, whose only custom components are fallible. */
     Variant withJarRelease(int release) {
-      return new Variant(false, false, false, false, false, shardCount, combines, false, release);
+      return new Variant(
+          false, false, false, false, false, shardCount, combines, false, release, 0);
+    }
+
+    Variant withTableCount(int count) {
+      return new Variant(
+          hasSecondSource,
+          hasOrder,
+          hasCycle,
+          hasCustomComponent,
+          hasStrings,
+          shardCount,
+          combines,
+          hasAddedComponents,
+          jarRelease,
+          count);
     }
 
     static Variant draw(RandomGenerator random) {
@@ -85,7 +103,8 @@ record SimulatedPipeline(
           random.nextInt(1, 5),
           random.nextBoolean(),
           hasAddedComponents || random.nextBoolean(),
-          jarRelease);
+          jarRelease,
+          tableCount == 0 ? 0 : Math.min(TABLES.size(), tableCount + random.nextInt(3)));
     }
   }
 
@@ -100,6 +119,19 @@ record SimulatedPipeline(
 
   /** A sink whose last field is a global sequence number. */
   static final String NUMBERED = "numbered";
+
+  /**
+   * The sinks that can be tables, and their keys. They cover each rule for the last record, seals
+   * of key ranges, a sink that is computed from a source, and a retention.
+   */
+  static final List<Map.Entry<String, String>> TABLES =
+      List.of(
+          Map.entry(TOTALS, "key: [key]"),
+          Map.entry(EVENTS, "key: [key]"),
+          Map.entry("seen", "key: [key]"),
+          Map.entry("holds", "key: [key], retention: 2s"),
+          Map.entry("overdrafts", "key: [period], retention: 1s"),
+          Map.entry("period_totals", "key: [period]"));
 
   static final int INITIAL_PRODUCER_COUNT = 3;
   static final int KEY_COUNT = 8;
@@ -270,7 +302,17 @@ record SimulatedPipeline(
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
         + (variant.jarRelease() > 0 ? PoisonPipeline.createComponents() : "")
-        + createSinks(variant);
+        + declareTables(createSinks(variant), variant.tableCount());
+  }
+
+  private static String declareTables(String sinks, int tableCount) {
+    String text = sinks;
+    for (Map.Entry<String, String> table : TABLES.subList(0, tableCount)) {
+      text =
+          text.replaceFirst(
+              "\\b" + table.getKey() + "\\b", "{stream: $0, " + table.getValue() + "}");
+    }
+    return text;
   }
 
   private static String createSinks(Variant variant) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An application that reads every sink, and stores each cursor atomically with its records. */
 final class SinkReader {
@@ -31,6 +32,7 @@ final class SinkReader {
   private final DeliveryChecker checker;
   private final Map<String, List<Tuple>> rows = new LinkedHashMap<>();
   private final Map<String, Cursor> cursors = new HashMap<>();
+  private final Map<String, LogPosition> lastEntries = new HashMap<>();
   private final Map<String, SinkConsumer> consumers = new LinkedHashMap<>();
   private SimulatedClient process;
 
@@ -59,6 +61,15 @@ final class SinkReader {
 
   List<Tuple> getRows(String sink) {
     return Objects.requireNonNull(rows.get(sink));
+  }
+
+  @Nullable Cursor getCursor(String sink) {
+    return cursors.get(sink);
+  }
+
+  /** Returns the last entry of {@code sink} before {@link #getCursor}, or null. */
+  @Nullable LogPosition getLastEntry(String sink) {
+    return lastEntries.get(sink);
   }
 
   boolean isOpen() {
@@ -95,6 +106,7 @@ final class SinkReader {
         List<Tuple> delivered = Tuple.readBatch(batch.getExactRows());
         checker.checkDelivery(sink, batch.getEntry(), delivered, getRows(sink).size());
         getRows(sink).addAll(delivered);
+        lastEntries.put(sink, batch.getEntry());
       }
     } catch (InterruptedException exception) {
       throw new IllegalStateException(exception);

@@ -50,6 +50,11 @@ public interface InputDriver {
    */
   default void setFeedbackOnly(boolean isFeedbackOnly) {}
 
+  /** In mode TABLE, returns whether the next entry waits for disk space. */
+  default boolean awaitsDiskSpace() {
+    return false;
+  }
+
   /** Returns whether the engine has been flushed and {@link #getFrontier} describes its state. */
   boolean isAtBoundary();
 

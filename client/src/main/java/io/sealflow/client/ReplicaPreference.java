@@ -1,0 +1,55 @@
+package io.sealflow.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Which replica of each shard of a table to ask first, and when to ask the next one too. */
+final class ReplicaPreference {
+  /** Below this, the scheduling of threads alone would cause many hedges. */
+  private static final long MIN_HEDGE_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(Long.getLong("sealflow.hedge", 1000));
+
+  private static final int MEDIANS_PER_HEDGE = 3;
+
+  /** About twice the time that a replica needs for a key that is in its page cache. */
+  private static final long HEDGE_NANOS_PER_KEY = 1000;
+
+  /** Each reply moves the estimate of the median by this fraction of it. */
+  private static final int MEDIAN_STEP_DIVISOR = 32;
+
+  private final int rotation;
+  private final Map<Integer, Integer> firstNodesByShard = new HashMap<>();
+  private long medianNanos = MIN_HEDGE_NANOS;
+
+  /** {@code rotation} is random, so that clients start at different replicas. */
+  ReplicaPreference(int rotation) {
+    this.rotation = rotation;
+  }
+
+  /** Returns {@code nodes} in the order in which to ask them. */
+  List<Integer> sortNodes(int shard, List<Integer> nodes) {
+    Integer firstNode = firstNodesByShard.get(shard);
+    int index = firstNode == null ? -1 : nodes.indexOf(firstNode);
+    List<Integer> sorted = new ArrayList<>(nodes);
+    Collections.rotate(sorted, index < 0 ? rotation - shard : -index);
+    return sorted;
+  }
+
+  long getHedgeNanos(int keyCount) {
+    return Math.max(MIN_HEDGE_NANOS, MEDIANS_PER_HEDGE * medianNanos)
+        + keyCount * HEDGE_NANOS_PER_KEY;
+  }
+
+  /** The replica that has answered first is asked first from now on. */
+  void recordWinner(int shard, int node) {
+    firstNodesByShard.put(shard, node);
+  }
+
+  void recordLatency(long nanos) {
+    medianNanos += Long.signum(nanos - medianNanos) * (1 + medianNanos / MEDIAN_STEP_DIVISOR);
+  }
+}

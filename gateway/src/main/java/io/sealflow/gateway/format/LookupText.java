@@ -1,0 +1,100 @@
+package io.sealflow.gateway.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.client.ConsumerException;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.LookupAnswer;
+import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.batch.Batch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The text forms of the keys and answers of lookups, for commands and HTTP. */
+public final class LookupText {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private LookupText() {}
+
+  /** Parses one text for each field of {@code keySchema}; a null text is a null value. */
+  public static List<@Nullable Object> parseKey(Schema keySchema, List<@Nullable String> texts) {
+    if (texts.size() != keySchema.size()) {
+      throw new ConsumerException(
+          ConsumerException.Code.INVALID_KEY,
+          "a key needs one value for each of the fields %s, but has %d"
+              .formatted(keySchema.getNames(), texts.size()));
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String text : texts) {
+      Field field = keySchema.getField(values.size());
+      try {
+        values.add(text == null ? null : ValueText.parseValue(field.type(), text));
+      } catch (IllegalArgumentException exception) {
+        throw new ConsumerException(
+            ConsumerException.Code.INVALID_KEY,
+            "the key field '" + field.name() + "': " + exception.getMessage());
+      }
+    }
+    return values;
+  }
+
+  /** Parses the time that an answer must be complete before, or returns null for null. */
+  public static @Nullable Instant parseTime(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    Object time = ValueText.parseValue(FieldType.TIMESTAMP_MICROS, text);
+    return time instanceof Instant instant ? instant : Instant.ofEpochMilli((Long) time);
+  }
+
+  /** Returns one line with the JSON object of {@code answer}. */
+  public static byte[] formatAnswer(LookupAnswer answer) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+    try (JsonGenerator generator = JSON.createGenerator(output)) {
+      writeAnswer(answer, generator);
+      generator.writeRaw('\n');
+    }
+    return output.toByteArray();
+  }
+
+  /** Returns one line with {@code answers}, and with a {@code cursor} that follows them all. */
+  public static byte[] formatAnswers(List<LookupAnswer> answers, @Nullable Cursor cursor)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = JSON.createGenerator(output)) {
+      generator.writeStartObject();
+      generator.writeArrayFieldStart("answers");
+      for (LookupAnswer answer : answers) {
+        writeAnswer(answer, generator);
+      }
+      generator.writeEndArray();
+      generator.writeStringField("cursor", Objects.toString(cursor, null));
+      generator.writeEndObject();
+      generator.writeRaw('\n');
+    }
+    return output.toByteArray();
+  }
+
+  private static void writeAnswer(LookupAnswer answer, JsonGenerator generator) throws IOException {
+    generator.writeStartObject();
+    generator.writeFieldName("record");
+    Batch row = answer.getExactRow();
+    if (row == null) {
+      generator.writeNull();
+    } else {
+      new JsonLinesWriter(generator, answer.getSchema()).writeObject(row, 0);
+    }
+    generator.writeStringField(
+        "complete_before", Objects.toString(answer.getCompleteBefore(), null));
+    generator.writeStringField("cursor", answer.getCursor().toString());
+    generator.writeEndObject();
+  }
+}

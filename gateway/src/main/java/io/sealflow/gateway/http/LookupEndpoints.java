@@ -1,0 +1,142 @@
+package io.sealflow.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sealflow.api.Schema;
+import io.sealflow.client.ConsumerException;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.LookupAnswer;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkTable;
+import io.sealflow.gateway.format.LookupText;
+import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.lookup.LookupMessages;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that look up keys in the tables of sinks. */
+final class LookupEndpoints {
+  static final List<String> PARAMETERS = List.of("complete_before", "cursor", "wait_ms");
+
+  private static final long DEFAULT_WAIT_MILLIS = 1000;
+  private static final long MAX_WAIT_MILLIS = 30_000;
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** The heap of a parsed key, its answer and its text, for a record of ordinary size. */
+  private static final long BYTES_PER_KEY = 2048;
+
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The body of a batch. Its other members take precedence over the parameters. */
+  record BatchBody(
+      @Nullable JsonNode keys,
+      @Nullable String completeBefore,
+      @Nullable String cursor,
+      @Nullable Long waitMs) {}
+
+  private final SealflowClient client;
+  private final MemoryPool memory;
+  private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
+
+  LookupEndpoints(SealflowClient client, MemoryPool memory) {
+    this.client = client;
+    this.memory = memory;
+  }
+
+  /** {@code values} has the text of each key field. */
+  void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
+    SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
+    Object[] key = LookupText.parseKey(table.getKeySchema(), values).toArray();
+    request.sendBytes(
+        200,
+        "application/json",
+        LookupText.formatAnswer(awaitResult(request, table.lookUpKey(key))));
+  }
+
+  void lookUpKeys(Request request, String sink) throws IOException {
+    request.authorizeSink(sink);
+    if (request.getBodyLength() > MAX_BODY_BYTES) {
+      throw new IllegalArgumentException(
+          "the body of a lookup exceeds " + MAX_BODY_BYTES + " bytes");
+    }
+    request.reserveMemory(
+        memory,
+        BYTES_PER_KEY * Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
+    BatchBody body = request.readJson(BatchBody.class);
+    JsonNode keys = body.keys;
+    if (keys == null || !keys.isArray() || keys.size() > LookupMessages.MAX_KEY_COUNT) {
+      throw new IllegalArgumentException(
+          "a lookup needs \"keys\": a list of at most " + LookupMessages.MAX_KEY_COUNT + " keys");
+    }
+    SinkTable table = openTable(request, sink, body);
+    Schema keySchema = table.getKeySchema();
+    List<LookupAnswer> answers =
+        awaitResult(
+            request,
+            table.lookUpKeys(
+                keys.valueStream()
+                    .map(key -> LookupText.parseKey(keySchema, getTexts(key)))
+                    .toList()));
+    request.checkCredential();
+    request.sendBytes(
+        200, "application/json", LookupText.formatAnswers(answers, table.getLatestCursor()));
+  }
+
+  private static List<@Nullable String> getTexts(JsonNode key) {
+    List<@Nullable String> texts = new ArrayList<>();
+    for (JsonNode value : key.isArray() ? key : List.of(key)) {
+      if (!value.isValueNode()) {
+        throw new ConsumerException(
+            ConsumerException.Code.INVALID_KEY,
+            "a key must be a value or a list of values, but is "
+                + ValueText.abbreviateText(key.toString()));
+      }
+      texts.add(value.isNull() ? null : value.asText());
+    }
+    return texts;
+  }
+
+  /**
+   * Returns the table of {@code sink}, with the requirements of {@code body} and the parameters.
+   */
+  private SinkTable openTable(Request request, String sink, BatchBody body) {
+    request.authorizeSink(sink);
+    long waitMillis =
+        body.waitMs != null
+            ? body.waitMs
+            : request.getNumber("wait_ms", DEFAULT_WAIT_MILLIS, MAX_WAIT_MILLIS);
+    if (waitMillis < 0 || waitMillis > MAX_WAIT_MILLIS) {
+      throw new IllegalArgumentException(
+          "wait_ms must be a number from 0 to " + MAX_WAIT_MILLIS + ", but is " + waitMillis);
+    }
+    String cursor = body.cursor != null ? body.cursor : request.getParameter("cursor");
+    String time =
+        body.completeBefore != null ? body.completeBefore : request.getParameter("complete_before");
+    SinkTable table = tables.get(sink);
+    if (table == null) {
+      table = awaitResult(request, client.openTable(sink, OPEN_TIMEOUT));
+      tables.put(sink, table);
+    }
+    return table
+        .withWait(Duration.ofMillis(waitMillis))
+        .withCursor(cursor == null ? null : Cursor.parse(cursor))
+        .withCompleteBefore(LookupText.parseTime(time));
+  }
+
+  private static <T> T awaitResult(Request request, CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException failure) {
+      if (HttpFailure.fromException(failure).getStatus() == 503) {
+        request.setHeader("Retry-After", "1");
+      }
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.sealflow.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.sealflow.client.ConsumerException;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.LookupAnswer;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.testkit.oracle.Tuple;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An application that keeps looking up keys, one call at a time for each table. It checks at once
+ * that no answer is older than its previous one, or than the call has required.
+ */
+final class LookupClient {
+  private static final int MAX_PAUSE_MILLIS = 60;
+
+  /** A call, and the last entry that a consumer had got before the cursor that it requires. */
+  private record Call(
+      String sink,
+      List<Tuple> keys,
+      @Nullable LogPosition requiredEntry,
+      @Nullable Instant requiredTime) {}
+
+  private final RandomGenerator random;
+  private final SealflowClient client;
+  private final Workload workload;
+  private final DeliveryChecker deliveries;
+  private final LookupChecker checker;
+  private final Map<String, List<LookupAnswer>> previousAnswers = new HashMap<>();
+  private final Map<List<Object>, Instant> completeTimes = new HashMap<>();
+  private final Map<String, Integer> answerCounts = new HashMap<>();
+
+  LookupClient(Simulation simulation, ClusterSimulation run, LookupChecker checker) {
+    random = simulation.getRandom();
+    client =
+        run.getCluster()
+            .connect(simulation.addClient(new Principal(Principal.Role.CONSUMER, "lookups")));
+    workload = run.getWorkload();
+    deliveries = run.getDeliveries();
+    this.checker = checker;
+    SimulatedPipeline.TABLES.forEach(table -> scheduleCall(table.getKey()));
+  }
+
+  /** Returns the number of answered calls for {@code sink}. */
+  int getAnswerCount(String sink) {
+    return answerCounts.getOrDefault(sink, 0);
+  }
+
+  private void scheduleCall(String sink) {
+    client
+        .getLoop()
+        .schedule(Duration.ofMillis(random.nextInt(MAX_PAUSE_MILLIS)), () -> startCall(sink));
+  }
+
+  private void startCall(String sink) {
+    SinkReader reader = workload.getReaders().get(random.nextInt(workload.getReaders().size()));
+    boolean needsCursor = random.nextInt(4) == 0;
+    Cursor cursor = needsCursor ? reader.getCursor(sink) : null;
+    Instant time =
+        checker.getOracle(sink).hasSealedTime() && random.nextInt(8) == 0
+            ? Instant.ofEpochMilli(workload.getEventTimeMillis() - random.nextInt(3000))
+            : null;
+    Call call =
+        new Call(
+            sink, drawKeys(sink, reader), needsCursor ? reader.getLastEntry(sink) : null, time);
+    Duration wait = Duration.ofMillis(random.nextInt(3) * 300L);
+    var _ =
+        client
+            .openTable(sink)
+            .thenCompose(
+                table ->
+                    table
+                        .withCursor(cursor)
+                        .withCompleteBefore(time)
+                        .withWait(wait)
+                        .lookUpKeys(call.keys.stream().map(Tuple::toList).toList()))
+            // A failed check must escape from the event loop, not into a future.
+            .whenComplete(
+                (answers, failure) ->
+                    client.getLoop().execute(() -> finishCall(call, answers, failure)));
+  }
+
+  /** Draws recently delivered keys, and some that may have no record yet. */
+  private List<Tuple> drawKeys(String sink, SinkReader reader) {
+    List<Tuple> rows = reader.getRows(sink);
+    List<Tuple> keys = new ArrayList<>();
+    for (int count = random.nextBoolean() ? 1 : random.nextInt(1, 24); count > 0; count--) {
+      keys.add(
+          rows.isEmpty() || random.nextInt(4) == 0
+              ? Tuple.of((long) random.nextInt(SimulatedPipeline.KEY_COUNT + 1))
+              : checker
+                  .getOracle(sink)
+                  .getKey(rows.get(rows.size() - 1 - random.nextInt(Math.min(rows.size(), 32)))));
+    }
+    return keys;
+  }
+
+  private void finishCall(
+      Call call, @Nullable List<LookupAnswer> answers, @Nullable Throwable failure) {
+    if (answers == null) {
+      Promise.CORRECT_LOOKUP.require(
+          requireNonNull(failure).getCause() instanceof ConsumerException refusal
+              && (refusal.getCode() == ConsumerException.Code.UNAVAILABLE
+                  || (refusal.getCode() == ConsumerException.Code.NO_KEY
+                      && getAnswerCount(call.sink) == 0)),
+          () -> call + " has failed with " + failure);
+    } else {
+      checkOrder(call.sink, answers);
+      for (int index = 0; index < answers.size(); index++) {
+        checkAnswer(call, call.keys.get(index), answers.get(index));
+      }
+      answerCounts.merge(call.sink, 1, Integer::sum);
+    }
+    scheduleCall(call.sink);
+  }
+
+  /** Compares the recent entries, among which two cursors of a running pipeline differ. */
+  private void checkOrder(String sink, List<LookupAnswer> answers) {
+    List<LookupAnswer> previous = requireNonNullElse(previousAnswers.put(sink, answers), List.of());
+    List<LogPosition> entries = deliveries.getEntries(sink);
+    for (LogPosition entry : entries.subList(Math.max(0, entries.size() - 64), entries.size())) {
+      Promise.CORRECT_LOOKUP.require(
+          previous.stream().noneMatch(answer -> answer.reflectsEntry(entry))
+              || answers.stream().allMatch(answer -> answer.reflectsEntry(entry)),
+          () -> "an answer of " + sink + " lacks " + entry + ", which an earlier one reflects");
+    }
+  }
+
+  private void checkAnswer(Call call, Tuple key, LookupAnswer answer) {
+    checker.addAnswer(call.sink, key, answer);
+    Instant time = answer.getCompleteBefore();
+    Instant previousTime = time == null ? null : completeTimes.put(List.of(call.sink, key), time);
+    Promise.CORRECT_LOOKUP.require(
+        (call.requiredEntry == null || answer.reflectsEntry(call.requiredEntry))
+            && Stream.of(call.requiredTime, previousTime)
+                .allMatch(least -> least == null || !requireNonNull(time).isBefore(least)),
+        () ->
+            "the answer '%s' for %s is older than %s or than %s"
+                .formatted(answer, key, call, previousTime));
+  }
+}

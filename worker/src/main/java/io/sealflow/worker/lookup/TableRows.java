@@ -1,0 +1,149 @@
+package io.sealflow.worker.lookup;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.engine.ShardRange;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.lookup.TableCodec;
+import io.sealflow.protocol.lookup.TableLayout;
+import io.sealflow.store.SortedStore;
+import io.sealflow.store.StoreCursor;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The last record of each key of one shard of a table. */
+final class TableRows {
+  /** The record of a key without a row. */
+  static final byte[] ABSENT = {};
+
+  private static final int SWEPT_ROWS_PER_SLICE = 2048;
+
+  private final TableLayout layout;
+  private final ShardRange keys;
+  private final SortedStore store;
+  private final WireWriter buffer = new WireWriter();
+
+  TableRows(TableLayout layout, ShardRange keys, SortedStore store) {
+    this.layout = layout;
+    this.keys = keys;
+    this.store = store;
+  }
+
+  /**
+   * Applies this shard's keys among {@code rows}, the contents of {@code entry} in {@code version}.
+   */
+  void applyEntry(int version, LogPosition entry, Batch rows) {
+    Schema schema = layout.getSchema(version);
+    List<Column> keyColumns =
+        layout.key().fields().stream().map(schema::requireIndex).map(rows::getColumn).toList();
+    Column times = findTimes(schema, rows);
+    Map<ByteBuffer, TableRow> lastRows = new LinkedHashMap<>();
+    List<LogPosition> entries = List.of(entry);
+    for (int row = 0; row < rows.rowCount(); row++) {
+      byte[] key = TableCodec.encodeKey(keyColumns, row, buffer);
+      if (keys.contains(TableCodec.getHash(key))) {
+        boolean hasTime = !times.isNull(row);
+        lastRows.merge(
+            ByteBuffer.wrap(key),
+            new TableRow(
+                TableCodec.encodeRecord(version, rows, row, buffer),
+                hasTime ? times.getMillis(row) : Long.MIN_VALUE,
+                hasTime ? TableCodec.getMicrosOfMilli(times, row) : 0,
+                entries),
+            this::selectLast);
+      }
+    }
+    storeRows(
+        lastRows.keySet().stream().map(ByteBuffer::array).toList(),
+        new ArrayList<>(lastRows.values()),
+        entry);
+  }
+
+  /** Returns nulls without a sealed time, or if an earlier version of the sink lacks its field. */
+  private Column findTimes(Schema schema, Batch rows) {
+    String timeField = layout.key().timeField();
+    int index = timeField == null ? -1 : schema.indexOf(timeField);
+    return index >= 0 && schema.getField(index).type().isTimestamp()
+        ? rows.getColumn(index)
+        : Column.ofNulls(FieldType.TIMESTAMP, rows.rowCount());
+  }
+
+  private void storeRows(List<byte[]> newKeys, List<TableRow> newRows, LogPosition entry) {
+    if (layout.key().selectsByTime()) {
+      store.readValues(
+          newKeys,
+          (value, index) -> {
+            TableRow stored = TableRow.decodeRow(value);
+            newRows.set(
+                index, selectLast(stored, newRows.get(index)).withEntries(stored.entries(), entry));
+          });
+    }
+    for (int index = 0; index < newKeys.size(); index++) {
+      store.putValue(
+          newKeys.get(index), newRows.get(index).encodeRow(buffer), SortedStore.NO_EXPIRY);
+    }
+  }
+
+  /** Versions are applied in order, so the later one wins a tie between different schemas. */
+  private TableRow selectLast(TableRow earlier, TableRow later) {
+    int order = layout.key().selectsByTime() ? TableRow.BY_TIME.compare(earlier, later) : -1;
+    if (order == 0) {
+      Schema schema = layout.getSchema(TableCodec.getVersion(later.record()));
+      order =
+          hasEqualFields(schema, layout.getSchema(TableCodec.getVersion(earlier.record())))
+              ? TableCodec.compareRecords(schema, earlier.record(), later.record())
+              : -1;
+    }
+    return order > 0 ? earlier : later;
+  }
+
+  private static boolean hasEqualFields(Schema first, Schema second) {
+    return first.equals(second) || describeFields(first).equals(describeFields(second));
+  }
+
+  private static List<Field> describeFields(Schema schema) {
+    return schema.fields().stream().map(field -> Field.of(field.name(), field.type())).toList();
+  }
+
+  /** Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. */
+  List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
+    List<byte[]> records = new ArrayList<>(Collections.nCopies(requestedKeys.size(), ABSENT));
+    store.readValues(
+        requestedKeys,
+        (value, index) -> {
+          TableRow row = TableRow.decodeRow(value);
+          records.set(index, row.isExpired(expiry) ? ABSENT : row.record());
+        });
+    return records;
+  }
+
+  StoreCursor beginSweep() {
+    return store.scanRange(new byte[0], null);
+  }
+
+  /** Deletes some expired rows after {@code cursor}. Returns false at the end of the table. */
+  boolean continueSweep(StoreCursor cursor, Map<LogId, Long> expiry, TableSeals seals) {
+    List<byte[]> expiredKeys = new ArrayList<>();
+    boolean hasRows = true;
+    for (int count = 0; count < SWEPT_ROWS_PER_SLICE && (hasRows = cursor.moveNext()); count++) {
+      TableRow row = TableRow.decodeRow(cursor.getValue());
+      // Until its time is complete, the row decides whether a late record is the last one.
+      if (row.isExpired(expiry)
+          && (!layout.key().selectsByTime()
+              || row.timeMillis() < seals.getCompleteBefore(List.of(cursor.getKey()))[0])) {
+        expiredKeys.add(cursor.getKey());
+      }
+    }
+    expiredKeys.forEach(store::deleteKey);
+    return hasRows;
+  }
+}
