@@ -13,7 +13,10 @@ public final class TestDisks {
     return new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
   }
 
+  /** Returns a disk whose files are cold, so that evicted state is prefetched. */
   public static Disk createDisk() {
-    return createNode().getContext().disk();
+    SimulatedNode node = createNode();
+    node.getDisk().setCacheMissProbability(0.1);
+    return node.getContext().disk();
   }
 }

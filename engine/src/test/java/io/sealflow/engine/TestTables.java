@@ -9,6 +9,7 @@ import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.store.HashRange;
 import java.io.IOException;
@@ -19,7 +20,7 @@ final class TestTables {
   private TestTables() {}
 
   static StateCache createCache(List<NamedTable> sharers, Disk directory, MemoryBudget budget) {
-    StateCache cache = new StateCache(directory, budget);
+    StateCache cache = new StateCache(directory, budget, StateExecutors.INLINE);
     String field = sharers.getFirst().table().getFields().getFirst().name();
     cache.addTable(
         sharers,

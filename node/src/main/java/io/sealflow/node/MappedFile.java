@@ -67,13 +67,15 @@ final class MappedFile implements FileMapping {
   }
 
   @Override
-  public void prefetchPage(int position) {
+  public void prefetchPages(int position, int byteCount) {
     try {
       // The call is only advice, so its result does not matter.
       int unused =
           (int)
               MADVISE.invokeExact(
-                  segment.asSlice(position & -PAGE_BYTES), (long) PAGE_BYTES, MADV_WILLNEED);
+                  segment.asSlice(position & -PAGE_BYTES),
+                  (long) (position & (PAGE_BYTES - 1)) + byteCount,
+                  MADV_WILLNEED);
     } catch (Throwable failure) {
       throw new IllegalStateException("madvise failed at position " + position, failure);
     }

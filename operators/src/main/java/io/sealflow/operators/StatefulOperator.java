@@ -19,6 +19,19 @@ public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
 
+  /**
+   * Requests the partitions of {@code rows} that are only in cold files, for the next {@link
+   * io.sealflow.operators.state.StateCache#startPrefetch}. Returns whether there may be any.
+   */
+  default boolean requestState(int input, Rows rows) {
+    return false;
+  }
+
+  /** As {@link #requestState}, for rows of {@link #mergePartials}. */
+  default boolean requestPartialState(Rows partials) {
+    return false;
+  }
+
   /** Sets the {@link RecordVersions version} of the rows that {@link #process} gets next. */
   default void selectVersion(long version) {}
 

@@ -2,6 +2,7 @@ package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
+import io.sealflow.protocol.env.FileMapping;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -95,6 +96,22 @@ final class MountedDirectory implements Disk {
       changeNames(entries -> entries.put(name, file));
     }
     return new OpenFile(name, (StoredFile) getEntry(name));
+  }
+
+  @Override
+  public FileMapping mapFile(String name) {
+    FileMapping copy = Disk.super.mapFile(name);
+    return new FileMapping() {
+      @Override
+      public ByteBuffer getBytes() {
+        return copy.getBytes();
+      }
+
+      @Override
+      public boolean isCached(int position) {
+        return disk.isPageCached();
+      }
+    };
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class SimulatedDisk {
   private long capacityBytes = 1L << 40;
   private long minSyncNanos = 100_000;
   private long maxSyncNanos = 2_000_000;
+  private double cacheMissProbability;
   private boolean failsNextSync;
   private long syncCount;
 
@@ -54,6 +55,15 @@ public final class SimulatedDisk {
   /** Sets the total size of the files beyond which a write fails and stops the node. */
   public void setCapacityBytes(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Sets the probability with which a mapped file reports a page as absent from the page cache. */
+  public void setCacheMissProbability(double probability) {
+    cacheMissProbability = probability;
+  }
+
+  boolean isPageCached() {
+    return cacheMissProbability == 0 || random.nextDouble() >= cacheMissProbability;
   }
 
   /** Makes the next sync fail, which stops the node and loses unsynced writes. */

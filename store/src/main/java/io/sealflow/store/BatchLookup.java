@@ -1,109 +1,146 @@
 package io.sealflow.store;
 
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Finds many keys, one run at a time. Each pass first requests all of its memory and its disk
- * pages, so that their latencies overlap.
+ * Finds many keys in passes: the filters of each run, then the indexes, then the blocks. Each pass
+ * first loads all of its positions.
  */
 final class BatchLookup {
-  /** Of this many positions, one is tested for being in the page cache, which is a system call. */
-  private static final int POSITIONS_PER_SAMPLE = 128;
-
   private final FileCursor cursor = new FileCursor();
-  private final Entry[] keys;
-  private final long[] hashes;
+  private final PageLoader loader;
   private final int hashOffset;
   private final ObjIntConsumer<Entry> receiver;
-  private final boolean[] isPending;
   private final long[] lineWords = new long[BloomFilter.LINE_WORD_COUNT];
 
-  // For each candidate of the current run: the index of its key, its file, and a position there.
-  private final int[] keyIndexes;
+  // By the index of a key. The runs before its end have yet to be searched for it.
+  private final Entry[] keys;
+  private final long[] hashes;
+  private final int[] runEnds;
+  private final Extent[] extents;
+
+  /** The keys that wait for a filter. */
+  private final int[] searchedKeys;
+
+  private int searchedCount;
+
+  /** The keys that have passed the filter of their extent. */
+  private final int[] candidates;
+
+  private int candidateCount;
+
+  // The operands of one pass.
+  private final int[] passKeys;
   private final RunFile[] files;
   private final int[] positions;
   private final int[] blocks;
 
-  /** Consumes the loads that only fetch cache lines, so that the compiler keeps them. */
-  int prefetchSink;
-
   /** {@code receiver} gets the newest entry of a key, and the key's index. */
-  BatchLookup(int keyCount, int hashOffset, ObjIntConsumer<Entry> receiver) {
+  BatchLookup(int keyCount, int hashOffset, PageLoader loader, ObjIntConsumer<Entry> receiver) {
     this.hashOffset = hashOffset;
+    this.loader = loader;
     this.receiver = receiver;
     keys = new Entry[keyCount];
     hashes = new long[keyCount];
-    isPending = new boolean[keyCount];
-    keyIndexes = new int[keyCount];
+    runEnds = new int[keyCount];
+    extents = new Extent[keyCount];
+    searchedKeys = new int[keyCount];
+    candidates = new int[keyCount];
+    passKeys = new int[keyCount];
     files = new RunFile[keyCount];
     positions = new int[keyCount];
     blocks = new int[keyCount];
   }
 
-  void addKey(int index, byte[] key) {
-    keys[index] = Entry.ofKey(key);
-    hashes[index] = keys[index].computeKeyHash();
-    isPending[index] = true;
+  /** {@code hash} is the {@link Entry#computeKeyHash} of {@code key}. */
+  void addKey(int index, Entry key, long hash) {
+    keys[index] = key;
+    hashes[index] = hash;
+    runEnds[index] = Integer.MAX_VALUE;
+    searchedKeys[searchedCount++] = index;
   }
 
-  /** Searches for the keys that no newer run has had. */
-  void searchRun(Run run) {
-    int candidateCount = run.getExtents().isEmpty() ? 0 : findBlocks(run, findFiles(run));
-    prefetchPositions(candidateCount);
-    for (int candidate = 0; candidate < candidateCount; candidate++) {
-      int index = keyIndexes[candidate];
-      Entry entry = cursor.seekKey(files[candidate], blocks[candidate], keys[index]);
+  /** {@code runs} has the oldest first. Only false positives of filters need a further round. */
+  void searchRuns(List<Run> runs) {
+    while (searchedCount > 0) {
+      candidateCount = 0;
+      for (int runIndex = runs.size() - 1; runIndex >= 0 && searchedCount > 0; runIndex--) {
+        if (!runs.get(runIndex).getExtents().isEmpty()) {
+          testFilters(runIndex, findExtents(runs.get(runIndex), runIndex));
+        }
+      }
+      searchedCount = 0;
+      findBlocks();
+      searchBlocks();
+    }
+  }
+
+  /** Moves the keys that {@code run} may have to {@link #passKeys}, and returns their number. */
+  private int findExtents(Run run, int runIndex) {
+    int count = 0;
+    int keptCount = 0;
+    for (int position = 0; position < searchedCount; position++) {
+      int index = searchedKeys[position];
+      Extent extent = runIndex < runEnds[index] ? run.findCandidate(keys[index]) : null;
+      if (extent == null) {
+        searchedKeys[keptCount++] = index;
+      } else {
+        extents[index] = extent;
+        passKeys[count] = index;
+        files[count] = extent.file();
+        positions[count++] = extent.file().getFilterPosition(hashes[index]);
+      }
+    }
+    searchedCount = keptCount;
+    return count;
+  }
+
+  private void testFilters(int runIndex, int count) {
+    loader.loadPositions(files, positions, count, 1);
+    for (int position = 0; position < count; position++) {
+      int index = passKeys[position];
+      if (files[position].mayContain(hashes[index], lineWords)
+          && extents[index].containsKey(keys[index], hashOffset)) {
+        runEnds[index] = runIndex;
+        candidates[candidateCount++] = index;
+      } else {
+        searchedKeys[searchedCount++] = index;
+      }
+    }
+  }
+
+  /** Keys start with a hash, so two interpolations come within a block or two of each. */
+  private void findBlocks() {
+    for (int position = 0; position < candidateCount; position++) {
+      files[position] = extents[candidates[position]].file();
+      blocks[position] = 0;
+    }
+    for (int round = 0; round < 2; round++) {
+      for (int position = 0; position < candidateCount; position++) {
+        RunFile file = files[position];
+        blocks[position] = file.estimateBlock(keys[candidates[position]], blocks[position]);
+        positions[position] = file.getIndexPosition(blocks[position]);
+      }
+      loader.loadPositions(files, positions, candidateCount, 1);
+    }
+    for (int position = 0; position < candidateCount; position++) {
+      RunFile file = files[position];
+      blocks[position] = cursor.findBlock(file, keys[candidates[position]], blocks[position]);
+      positions[position] = file.getBlockPosition(blocks[position]);
+    }
+  }
+
+  private void searchBlocks() {
+    loader.loadPositions(files, positions, candidateCount, RunFileWriter.BLOCK_BYTES + 1);
+    for (int position = 0; position < candidateCount; position++) {
+      int index = candidates[position];
+      Entry entry = cursor.seekKey(files[position], blocks[position], keys[index]);
       if (entry != null && entry.compareKeys(keys[index]) == 0) {
-        isPending[index] = false;
         receiver.accept(entry, index);
+      } else {
+        searchedKeys[searchedCount++] = index;
       }
     }
-  }
-
-  private int findFiles(Run run) {
-    int count = 0;
-    for (int index = 0; index < keys.length; index++) {
-      if (isPending[index]) {
-        RunFile file = run.findCandidate(keys[index]).file();
-        keyIndexes[count] = index;
-        files[count] = file;
-        positions[count++] = file.getFilterPosition(hashes[index]);
-      }
-    }
-    return count;
-  }
-
-  /** Keeps the candidates that pass their file's filter, and returns their number. */
-  private int findBlocks(Run run, int candidateCount) {
-    prefetchPositions(candidateCount);
-    int count = 0;
-    for (int candidate = 0; candidate < candidateCount; candidate++) {
-      int index = keyIndexes[candidate];
-      RunFile file = files[candidate];
-      if (file.mayContain(hashes[index], lineWords)
-          && run.findCandidate(keys[index]).containsKey(keys[index], hashOffset)) {
-        keyIndexes[count] = index;
-        files[count] = file;
-        blocks[count] = cursor.findBlock(file, keys[index]);
-        positions[count] = file.getBlockPosition(blocks[count]);
-        count++;
-      }
-    }
-    return count;
-  }
-
-  private void prefetchPositions(int count) {
-    boolean isCached = true;
-    for (int index = 1; index < count && isCached; index += POSITIONS_PER_SAMPLE) {
-      isCached = files[index].getMapping().isCached(positions[index]);
-    }
-    for (int index = 0; index < count && !isCached; index++) {
-      files[index].getMapping().prefetchPage(positions[index]);
-    }
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += files[index].loadByte(positions[index]);
-    }
-    prefetchSink = sum;
   }
 }

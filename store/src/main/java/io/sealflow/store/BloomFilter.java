@@ -47,11 +47,11 @@ final class BloomFilter {
 
   private void setPendingBits() {
     int lineCount = getLineCount();
-    for (int word = 0; word < DATA_WORD_COUNT; word++) {
-      for (int index = 0; index < pendingCount; index++) {
-        long hash = pendingHashes[index];
-        words[getLine(hash, lineCount) * LINE_WORD_COUNT + word] |=
-            1L << (hash >>> (word * BITS_PER_INDEX));
+    for (int index = 0; index < pendingCount; index++) {
+      long hash = pendingHashes[index];
+      int start = getLine(hash, lineCount) * LINE_WORD_COUNT;
+      for (int word = 0; word < DATA_WORD_COUNT; word++) {
+        words[start + word] |= 1L << (hash >>> (word * BITS_PER_INDEX));
       }
     }
     pendingCount = 0;

@@ -1,11 +1,14 @@
 package io.sealflow.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges adjacent runs into one, in slices. Each finished file replaces its key range in the inputs
- * at once, so the merge needs little additional disk space, and a restart keeps its progress.
+ * Merges adjacent runs into one, a file at a time. Each finished file replaces its key range in the
+ * inputs at once, so the merge needs little additional disk space, and a restart keeps its
+ * progress.
  */
 final class Compaction {
   private final RunDirectory directory;
@@ -13,9 +16,10 @@ final class Compaction {
   private final Run output = new Run();
   private final int hashOffset;
   private final boolean includesOldestRun;
-  private @Nullable MergingCursor cursor;
-  private @Nullable RunFileWriter writer;
-  private boolean isComplete;
+  private @Nullable FileMerge merge;
+
+  /** The deletions since the start of {@link #merge}, which its file still lacks. */
+  private final List<Consumer<Run>> missedDeletions = new ArrayList<>();
 
   Compaction(RunDirectory directory, List<Run> inputs, int hashOffset, boolean includesOldestRun) {
     this.directory = directory;
@@ -29,82 +33,54 @@ final class Compaction {
   }
 
   boolean isComplete() {
-    return isComplete;
+    return inputs.stream().allMatch(run -> run.getExtents().isEmpty());
   }
 
-  /** Merges entries of about {@code byteCount} bytes. Returns false if the disk has no space. */
-  boolean mergeSlice(int byteCount, long expiredTime) {
-    if (cursor == null) {
-      if (!directory.hasSpaceForCompaction(
-          Math.min(getInputBytes(), RunFileWriter.MAX_FILE_BYTES))) {
-        return false;
-      }
-      cursor =
-          new MergingCursor(
-              inputs.stream()
-                  .<EntryCursor>map(run -> new RunCursor(run, Keys.FIRST, hashOffset))
-                  .toList());
-    }
-    for (int remainingBytes = byteCount; remainingBytes > 0 && cursor != null; ) {
-      Entry entry = cursor.readNextEntry();
-      if (entry == null) {
-        commitOutput();
-        inputs.forEach(run -> run.deleteRange(Keys.FIRST, null, directory));
-        isComplete = true;
-      } else {
-        remainingBytes -= entry.end - entry.start;
-        copyEntry(entry, expiredTime);
-      }
-    }
-    return true;
+  /** Returns whether {@link #finishFile} must come next. */
+  boolean hasStartedFile() {
+    return merge != null;
   }
 
-  private void copyEntry(Entry entry, long expiredTime) {
-    if (entry.expiryTime > expiredTime) {
-      writeEntry(entry);
-    } else if (!includesOldestRun) {
-      Entry tombstone = new Entry();
-      tombstone.readEntry(Entry.encodeEntry(entry.copyKey(), Keys.FIRST, Entry.DELETED), 0);
-      writeEntry(tombstone);
-    }
+  /** Returns whether {@link #finishFile} would wait. */
+  boolean isMerging() {
+    return merge != null && !merge.isDone();
   }
 
-  private void writeEntry(Entry entry) {
-    if (writer == null) {
-      long entryCount = inputs.stream().mapToLong(Run::getEntryCount).sum();
-      writer =
-          new RunFileWriter(
-              directory,
-              Math.ceilDiv(
-                  entryCount, Math.ceilDiv(getInputBytes(), RunFileWriter.MAX_FILE_BYTES)));
+  /** Returns false if the disk has no space. */
+  boolean startFile(long expiredTime) {
+    long inputBytes = inputs.stream().mapToLong(Run::getSizeBytes).sum();
+    if (directory.hasSpaceForCompaction(Math.min(inputBytes, RunFileWriter.MAX_FILE_BYTES))) {
+      merge = new FileMerge(directory, inputs, hashOffset, expiredTime, includesOldestRun);
     }
-    writer.addEntry(entry);
-    if (writer.isFull()) {
-      commitOutput();
+    return merge != null;
+  }
+
+  /** Replaces a key range of the inputs by the started file, if there is one. */
+  void finishFile() {
+    if (merge == null) {
+      return;
+    }
+    FileMerge.Result result = merge.awaitResult();
+    merge = null;
+    if (result.file() != null) {
+      output.addExtent(directory.installFile(result.file()));
+      missedDeletions.forEach(deletion -> deletion.accept(output));
+    }
+    missedDeletions.clear();
+    inputs.forEach(run -> run.deleteRange(Keys.FIRST, result.endKey(), directory));
+  }
+
+  /** Records a {@code deletion} that has been applied to all runs. */
+  void recordDeletion(Consumer<Run> deletion) {
+    if (merge != null) {
+      missedDeletions.add(deletion);
     }
   }
 
-  private long getInputBytes() {
-    return inputs.stream().mapToLong(Run::getSizeBytes).sum();
-  }
-
-  /** Ends the current file. The runs may then change until the next slice. */
-  void commitOutput() {
-    cursor = null;
-    if (writer != null) {
-      Extent extent = writer.finishFile();
-      writer = null;
-      output.addExtent(extent);
-      inputs.forEach(run -> run.deleteRange(Keys.FIRST, extent.to().bytes, directory));
-    }
-  }
-
-  /** Deletes the unfinished file. */
-  void discardOutput() {
-    cursor = null;
-    if (writer != null) {
-      writer.deleteFile();
-      writer = null;
+  void discardFile() {
+    if (merge != null) {
+      merge.discardFile();
+      merge = null;
     }
   }
 }

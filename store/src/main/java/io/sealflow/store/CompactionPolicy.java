@@ -7,11 +7,11 @@ final class CompactionPolicy {
   /** More runs to a tier mean fewer rewrites of an entry, and more filters to test for a key. */
   static final int MERGED_RUN_COUNT = 4;
 
-  /** Beyond this many runs, each write does some compaction. */
-  static final int MAX_RUN_COUNT = 10;
-
-  /** Exceeds the number of tiers, so that such compaction keeps up with the writes. */
-  static final int FORCED_BYTES_PER_WRITTEN_BYTE = 8;
+  // Beyond these numbers of runs: each write starts a merge; the owner should pause while one runs;
+  // each write waits for one.
+  static final int URGENT_RUN_COUNT = 10;
+  static final int BACKLOG_RUN_COUNT = 18;
+  static final int MAX_RUN_COUNT = 28;
 
   private CompactionPolicy() {}
 

@@ -99,6 +99,10 @@ final class Entry {
         : Long.compareUnsigned(secondWord, otherSecondWord);
   }
 
+  double computeDistance(Entry to) {
+    return Keys.computeDistance(firstWord, secondWord, to.firstWord, to.secondWord);
+  }
+
   long computeKeyHash() {
     return Keys.computeHash(bytes, keyStart, keyEnd);
   }

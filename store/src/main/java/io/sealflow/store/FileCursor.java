@@ -13,22 +13,18 @@ final class FileCursor implements EntryCursor {
   private int offset;
 
   /** Returns the last block of {@code source} that does not start after {@code key}, or else 0. */
-  int findBlock(RunFile source, Entry key) {
-    int low = 0;
-    for (int high = source.blockCount - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      int order = source.compareWithBlock(key, middle);
-      if (order == 0) {
-        loadBlock(source, middle);
-        order = key.compareKeys(entry);
-      }
-      if (order >= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
+  int findBlock(RunFile source, Entry key, int estimatedBlock) {
+    return Keys.searchFrom(
+        estimatedBlock, source.blockCount, index -> compareWithBlock(source, key, index) >= 0);
+  }
+
+  private int compareWithBlock(RunFile source, Entry key, int index) {
+    int order = source.compareWithBlock(key, index);
+    if (order != 0) {
+      return order;
     }
-    return low;
+    loadBlock(source, index);
+    return key.compareKeys(entry);
   }
 
   /**

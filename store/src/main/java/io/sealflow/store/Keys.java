@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on keys, which are ordered as sequences of unsigned bytes. */
@@ -56,6 +57,32 @@ public final class Keys {
       word |= (bytes[offset + index] & 0xFFL) << (Long.SIZE - Byte.SIZE * (index + 1));
     }
     return word;
+  }
+
+  /** Returns about the difference of two unsigned numbers of two words each. */
+  static double computeDistance(long fromHigh, long fromLow, long toHigh, long toLow) {
+    double high = 2.0 * ((toHigh >>> 1) - (fromHigh >>> 1)) + ((toHigh & 1) - (fromHigh & 1));
+    return high * 0x1p64 + 2.0 * ((toLow >>> 1) - (fromLow >>> 1));
+  }
+
+  /**
+   * Returns the last of {@code count} indexes that {@code isAtOrBefore} holds for, or else 0. It
+   * takes few tests if that is near {@code hint}.
+   */
+  static int searchFrom(int hint, int count, IntPredicate isAtOrBefore) {
+    int low = 0;
+    int high = count - 1;
+    for (int step = 1, probe = hint; low < high; step = Math.min(2 * step, count)) {
+      probe = probe > low && probe <= high ? probe : step == 1 ? low + 1 : (low + high + 1) >>> 1;
+      if (isAtOrBefore.test(probe)) {
+        low = probe;
+        probe += step;
+      } else {
+        high = probe - 1;
+        probe -= step;
+      }
+    }
+    return low;
   }
 
   /** Returns the hash for Bloom filters, which is part of the file format. */

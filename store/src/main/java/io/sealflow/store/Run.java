@@ -31,25 +31,46 @@ final class Run {
     entryCount += extent.file().entryCount;
   }
 
-  /**
-   * Returns the index of the first extent that ends after {@code key}, or the number of extents.
-   */
-  int findExtent(Entry key) {
-    int low = 0;
-    for (int high = extents.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (key.compareKeys(extents.get(middle).to()) < 0) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
+  /** Returns the same extents with references of their own, for a reader on another thread. */
+  Run copyRun() {
+    Run copy = new Run();
+    extents.forEach(copy::addExtent);
+    return copy;
   }
 
-  /** Returns the only extent that can have {@code key}. The run must not be empty. */
-  Extent findCandidate(Entry key) {
-    return extents.get(extents.size() == 1 ? 0 : Math.min(extents.size() - 1, findExtent(key)));
+  void releaseFiles(RunDirectory directory) {
+    deleteRange(Keys.FIRST, null, directory);
+  }
+
+  /** Returns the index of the first extent that ends after {@code key}, or their number. */
+  int findExtent(Entry key) {
+    int index = extents.size() <= 1 ? 0 : findLastStart(key);
+    return index < extents.size() && key.compareKeys(extents.get(index).to()) >= 0
+        ? index + 1
+        : index;
+  }
+
+  /** Returns the only extent that can have {@code key}, or null. The run must not be empty. */
+  @Nullable Extent findCandidate(Entry key) {
+    Entry first = extents.getFirst().from();
+    if (key.compareWords(first.firstWord, first.secondWord) < 0) {
+      return null;
+    }
+    Entry end = extents.getLast().to();
+    if (key.compareWords(end.firstWord, end.secondWord) > 0) {
+      return null;
+    }
+    return extents.get(extents.size() == 1 ? 0 : findLastStart(key));
+  }
+
+  /** Returns the index of the last extent that does not start after {@code key}, or else 0. */
+  private int findLastStart(Entry key) {
+    Entry first = extents.getFirst().from();
+    double share = first.computeDistance(key) / first.computeDistance(extents.getLast().to());
+    return Keys.searchFrom(
+        (int) (share * extents.size()),
+        extents.size(),
+        index -> key.compareKeys(extents.get(index).from()) >= 0);
   }
 
   /** Removes the keys from {@code fromKey} to before {@code toKey}, without rewriting a file. */

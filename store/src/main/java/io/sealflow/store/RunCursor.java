@@ -37,6 +37,7 @@ final class RunCursor implements EntryCursor {
   private @Nullable Entry seekExtent(Extent extent) {
     isPositioned = true;
     Entry key = from.compareKeys(extent.from()) > 0 ? from : extent.from();
-    return file.seekKey(extent.file(), file.findBlock(extent.file(), key), key);
+    RunFile source = extent.file();
+    return file.seekKey(source, file.findBlock(source, key, source.estimateBlock(key, 0)), key);
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.store;
 
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +18,28 @@ import java.util.stream.Stream;
 public final class RunDirectory {
   private final Disk disk;
   private final LongPredicate hasDiskSpace;
+  private final StateExecutors executors;
   private final Map<String, RunFile> openFiles = new TreeMap<>();
   private long nextFileNumber = -1;
 
   /** {@code hasDiskSpace} tests whether a compaction may write a number of bytes. */
   public RunDirectory(Disk disk, LongPredicate hasDiskSpace) {
+    this(disk, hasDiskSpace, StateExecutors.INLINE);
+  }
+
+  /** The listener of {@code executors} must cause a {@link SortedStore#compactSlice}. */
+  public RunDirectory(Disk disk, LongPredicate hasDiskSpace, StateExecutors executors) {
+    this.executors = executors;
     this.disk = disk;
     this.hasDiskSpace = hasDiskSpace;
   }
 
-  /** Returns the names of the files that the stores use. */
+  /**
+   * Returns the names of the files that the stores use. Only the owner deletes these from now on,
+   * because its checkpoint may list them.
+   */
   public List<String> getFileNames() {
+    openFiles.values().forEach(file -> file.isPublished = true);
     return List.copyOf(openFiles.keySet());
   }
 
@@ -47,6 +59,10 @@ public final class RunDirectory {
     return disk;
   }
 
+  StateExecutors getExecutors() {
+    return executors;
+  }
+
   long allocateFileNumber() {
     if (nextFileNumber < 0) {
       nextFileNumber =
@@ -62,6 +78,17 @@ public final class RunDirectory {
 
   static String getScratchName(long fileNumber) {
     return MemoryBudget.SCRATCH_PREFIX + "sorted-" + fileNumber;
+  }
+
+  void deleteScratchFile(long fileNumber) {
+    disk.delete(getScratchName(fileNumber));
+  }
+
+  /** Gives a finished scratch file its name, and returns its whole extent. */
+  Extent installFile(RunFileWriter.Result written) {
+    String name = written.name().toString();
+    disk.rename(getScratchName(written.name().number()), name);
+    return new Extent(openFile(name), written.firstKey(), written.endKey(), HashRange.ALL);
   }
 
   RunFile openFile(String name) {

@@ -44,6 +44,9 @@ final class RunFile {
   private final int filterLineCount;
   private final int indexPosition;
 
+  /** Converts the distance of two keys into blocks, if the keys are spread evenly. */
+  private final double blocksPerDistance;
+
   /** Takes over {@code mapping}. */
   RunFile(String name, FileMapping mapping) {
     this.name = name;
@@ -65,15 +68,40 @@ final class RunFile {
     entryCount = footer.getInt();
     maxExpiryTime = footer.getLong();
     indexPosition = filterPosition + filterLineCount * BloomFilter.LINE_BYTES;
+    int last = getIndexPosition(blockCount - 1);
+    blocksPerDistance =
+        (blockCount - 1)
+            / computeDistance(0, bytes.getLong(last), bytes.getLong(last + Long.BYTES));
+  }
+
+  int getIndexPosition(int block) {
+    return indexPosition + block * INDEX_ENTRY_BYTES;
+  }
+
+  /** Interpolates the block of {@code key} from its distance to {@code knownBlock}. */
+  int estimateBlock(Entry key, int knownBlock) {
+    double distance = computeDistance(knownBlock, key.firstWord, key.secondWord);
+    return Math.max(0, Math.min(blockCount - 1, (int) (knownBlock + distance * blocksPerDistance)));
+  }
+
+  private double computeDistance(int block, long firstWord, long secondWord) {
+    int position = getIndexPosition(block);
+    return Keys.computeDistance(
+        bytes.getLong(position), bytes.getLong(position + Long.BYTES), firstWord, secondWord);
+  }
+
+  /** Starts to read {@code byteCount} bytes from the device. */
+  void prefetchPages(int position, int byteCount) {
+    mapping.prefetchPages(position, Math.min(byteCount, sizeBytes - position));
   }
 
   int getFilterPosition(long hash) {
     return filterPosition + BloomFilter.getLine(hash, filterLineCount) * BloomFilter.LINE_BYTES;
   }
 
-  /** Returns the byte at {@code position}, which loads its cache line. */
+  /** Returns the byte at {@code position}, or the last one, which loads its cache line. */
   byte loadByte(int position) {
-    return bytes.get(position);
+    return bytes.get(Math.min(position, sizeBytes - 1));
   }
 
   /** Overwrites {@code lineWords}: one copy costs less than a checked read of each word. */
@@ -85,12 +113,12 @@ final class RunFile {
 
   /** Compares the first 16 bytes of {@code key} with those of the first key of {@code block}. */
   int compareWithBlock(Entry key, int block) {
-    int position = indexPosition + block * INDEX_ENTRY_BYTES;
+    int position = getIndexPosition(block);
     return key.compareWords(bytes.getLong(position), bytes.getLong(position + Long.BYTES));
   }
 
   int getBlockPosition(int block) {
-    int entryPosition = indexPosition + block * INDEX_ENTRY_BYTES;
+    int entryPosition = getIndexPosition(block);
     int position = bytes.getInt(entryPosition + 2 * Long.BYTES);
     if (position < 0 || position > filterPosition) {
       throw new CorruptFileException(name, entryPosition);

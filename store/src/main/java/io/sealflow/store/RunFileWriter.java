@@ -1,6 +1,7 @@
 package io.sealflow.store;
 
 import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
@@ -10,9 +11,9 @@ import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /** Writes one {@link RunFile} under a scratch name, from entries in ascending key order. */
-final class RunFileWriter {
+final class RunFileWriter implements AutoCloseable {
   /** A lookup copies, verifies and searches one block. */
-  private static final int BLOCK_BYTES = 512;
+  static final int BLOCK_BYTES = 512;
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -22,7 +23,10 @@ final class RunFileWriter {
 
   private static final int CONTENT_HASH_BYTES = 16;
 
-  private final RunDirectory directory;
+  /** A finished file, with the keys from {@code firstKey} to before {@code endKey}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Result(RunFileName name, byte[] firstKey, byte[] endKey) {}
+
   private final long number;
   private final DiskFile file;
   private final int maxEntryCount;
@@ -41,8 +45,8 @@ final class RunFileWriter {
   private long maxExpiryTime = Entry.DELETED;
 
   /** The file is full at {@code expectedEntryCount} entries, for which its filter is sized. */
-  RunFileWriter(RunDirectory directory, long expectedEntryCount) {
-    this.directory = directory;
+  RunFileWriter(Disk disk, long number, long expectedEntryCount) {
+    this.number = number;
     maxEntryCount = Math.clamp(expectedEntryCount, 1, MAX_ENTRY_COUNT);
     filter = new BloomFilter(maxEntryCount);
     try {
@@ -50,8 +54,11 @@ final class RunFileWriter {
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
-    number = directory.allocateFileNumber();
-    file = directory.getDisk().openFile(RunDirectory.getScratchName(number));
+    file = disk.openFile(RunDirectory.getScratchName(number));
+  }
+
+  boolean isEmpty() {
+    return entryCount == 0;
   }
 
   boolean isFull() {
@@ -73,8 +80,8 @@ final class RunFileWriter {
     }
   }
 
-  /** Completes the file, which must have an entry, and returns its whole extent. */
-  Extent finishFile() {
+  /** Completes the file, which must have an entry. */
+  Result finishFile() {
     // Only a further entry would have overwritten the last one in the buffer.
     Entry lastEntry = new Entry();
     lastEntry.readEntry(buffer.getBuffer(), lastEntryStart);
@@ -94,16 +101,13 @@ final class RunFileWriter {
     writeBytes(filter.encodeLines());
     writeBuffer(index);
     writeBytes(footer.flip());
-    file.close();
     String hash = HexFormat.of().formatHex(digest.digest(), 0, CONTENT_HASH_BYTES);
-    String name = new RunFileName(number, hash, (int) checksum.getValue()).toString();
-    directory.getDisk().rename(RunDirectory.getScratchName(number), name);
-    return new Extent(directory.openFile(name), firstKey, endKey, HashRange.ALL);
+    return new Result(new RunFileName(number, hash, (int) checksum.getValue()), firstKey, endKey);
   }
 
-  void deleteFile() {
+  @Override
+  public void close() {
     file.close();
-    directory.getDisk().delete(RunDirectory.getScratchName(number));
   }
 
   private void addIndexEntry(long firstWord, long secondWord) {

@@ -1,6 +1,9 @@
 package io.sealflow.store;
 
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,14 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered map of byte strings, as a write buffer over immutable sorted runs. It is used by one
- * thread, and syncs nothing: its owner makes a {@link StoreManifest} and its files durable. A read
- * of damaged bytes throws {@link io.sealflow.protocol.engine.CorruptFileException}.
+ * thread, which hands the writing and merging of files to the executors of its directory. It syncs
+ * nothing: its owner makes a {@link StoreManifest} and its files durable. A read of damaged bytes
+ * throws {@link io.sealflow.protocol.engine.CorruptFileException}.
  */
 public final class SortedStore implements AutoCloseable {
   public static final long NO_EXPIRY = Long.MAX_VALUE;
-
-  /** The entries that one slice of compaction merges; about 2 ms. */
-  private static final int COMPACTION_SLICE_BYTES = 256 << 10;
 
   private static final int BUFFERED_ENTRY_OVERHEAD_BYTES = 80;
 
@@ -33,6 +34,12 @@ public final class SortedStore implements AutoCloseable {
 
   /** Encoded entries by key. */
   private final NavigableMap<byte[], byte[]> buffer = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** The oldest first. All are newer than the runs. */
+  private final List<PendingWrite> pendingWrites = new ArrayList<>();
+
+  private final List<Prefetch> prefetches = new ArrayList<>();
+  private final PageLoader loader = new PageLoader();
 
   /** The oldest first. */
   private final List<Run> runs = new ArrayList<>();
@@ -74,18 +81,69 @@ public final class SortedStore implements AutoCloseable {
             receiver.accept(entry.copyValue(), index);
           }
         };
-    BatchLookup lookup = new BatchLookup(keys.size(), hashOffset, entryReceiver);
-    Entry buffered = new Entry();
+    createLookup(keys, entryReceiver).searchRuns(runs);
+  }
+
+  /** Returns whether recent lookups have read from the device, so that prefetching would pay. */
+  public boolean isCold() {
+    return loader.isCold();
+  }
+
+  /**
+   * Starts to load what {@link #readValues} needs for {@code keys} into the page cache, on another
+   * thread; see {@link #isPrefetching}.
+   */
+  public void prefetchKeys(List<byte[]> keys) {
+    prefetches.add(new Prefetch(directory, runs, createLookup(keys, (_, _) -> {})));
+  }
+
+  public boolean isPrefetching() {
+    while (!prefetches.isEmpty() && prefetches.getFirst().isDone()) {
+      prefetches.removeFirst().releaseFiles();
+    }
+    return !prefetches.isEmpty();
+  }
+
+  /**
+   * Returns whether the owner should pause until a task of the executors has ended, because further
+   * writes would soon block its thread.
+   */
+  public boolean isBacklogged() {
+    MemoryPool pool = directory.getExecutors().writeBuffers();
+    return (pendingWrites.size() > 1
+            && !pendingWrites.get(pendingWrites.size() - 2).isDone()
+            && pool.getOwnFreeBytes() < pool.getCapacityBytes() / 2)
+        || (runs.size() > CompactionPolicy.BACKLOG_RUN_COUNT && isMerging());
+  }
+
+  /** Passes the entries that are in the heap to {@code receiver}, and adds the other keys. */
+  private BatchLookup createLookup(List<byte[]> keys, ObjIntConsumer<Entry> receiver) {
+    BatchLookup lookup = new BatchLookup(keys.size(), hashOffset, loader, receiver);
+    Entry found = new Entry();
     for (int index = 0; index < keys.size(); index++) {
-      byte[] encoded = buffer.get(keys.get(index));
-      if (encoded == null) {
-        lookup.addKey(index, keys.get(index));
+      Entry key = Entry.ofKey(keys.get(index));
+      long hash = key.computeKeyHash();
+      if (findUnwrittenEntry(key, hash, found)) {
+        receiver.accept(found, index);
       } else {
-        buffered.readEntry(encoded, 0);
-        entryReceiver.accept(buffered, index);
+        lookup.addKey(index, key, hash);
       }
     }
-    runs.reversed().forEach(lookup::searchRun);
+    return lookup;
+  }
+
+  private boolean findUnwrittenEntry(Entry key, long hash, Entry target) {
+    byte[] encoded = buffer.isEmpty() ? null : buffer.get(key.bytes);
+    if (encoded != null) {
+      target.readEntry(encoded, 0);
+      return true;
+    }
+    for (int index = pendingWrites.size() - 1; index >= 0; index--) {
+      if (pendingWrites.get(index).batch.findEntry(key, hash, target)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -130,16 +188,18 @@ public final class SortedStore implements AutoCloseable {
         (key, encoded) ->
             bufferBytes -= (long) BUFFERED_ENTRY_OVERHEAD_BYTES + key.length + encoded.length);
     deleted.clear();
-    compactions.forEach(Compaction::commitOutput);
-    runs.forEach(run -> run.deleteRange(fromKey, toKey, directory));
+    installWrites(true);
+    Consumer<Run> deletion = run -> run.deleteRange(fromKey, toKey, directory);
+    runs.forEach(deletion);
+    compactions.forEach(compaction -> compaction.recordDeletion(deletion));
     removeEmptyRuns();
     modificationCount++;
   }
 
-  /** Stores {@code batch} without the cost of the write buffer. */
+  /** Stores {@code batch} without the cost of the write buffer. It must not change afterwards. */
   public void writeBatch(WriteBatch batch) {
     flushBuffer();
-    writeRun(batch.getEntryCount(), batch::visitEntries);
+    startWrite(batch);
   }
 
   /** Hides the entries whose expiry time is at most {@code time}. Compaction frees their space. */
@@ -157,9 +217,16 @@ public final class SortedStore implements AutoCloseable {
   }
 
   /**
-   * Does one slice of compaction. Returns false if none is due, or the disk has no space for it.
+   * Takes over the files that the executors have finished, and starts to merge the next one.
+   * Returns false if it has done neither: no merge is due, one runs, or the disk has no space.
    */
   public boolean compactSlice() {
+    long startCount = modificationCount;
+    installWrites(false);
+    if (isMerging()) {
+      return modificationCount != startCount;
+    }
+    finishMerge();
     int firstInput =
         CompactionPolicy.findFirstInput(
             runs, compactions.isEmpty() ? 0 : runs.indexOf(compactions.getLast().getOutput()) + 1);
@@ -168,16 +235,24 @@ public final class SortedStore implements AutoCloseable {
       compactions.add(new Compaction(directory, inputs, hashOffset, firstInput == 0));
       runs.add(compactions.getLast().getOutput());
     }
-    if (compactions.isEmpty()
-        || !compactions.getLast().mergeSlice(COMPACTION_SLICE_BYTES, expiredTime)) {
-      return false;
+    return (!compactions.isEmpty() && compactions.getLast().startFile(expiredTime))
+        || modificationCount != startCount;
+  }
+
+  private boolean isMerging() {
+    return !compactions.isEmpty() && compactions.getLast().isMerging();
+  }
+
+  /** Waits for the file that is being merged, if there is one. */
+  private void finishMerge() {
+    if (!compactions.isEmpty() && compactions.getLast().hasStartedFile()) {
+      compactions.getLast().finishFile();
+      if (compactions.getLast().isComplete()) {
+        compactions.removeLast();
+        removeEmptyRuns();
+      }
+      modificationCount++;
     }
-    modificationCount++;
-    if (compactions.getLast().isComplete()) {
-      compactions.removeLast();
-      removeEmptyRuns();
-    }
-    return true;
   }
 
   /**
@@ -185,6 +260,7 @@ public final class SortedStore implements AutoCloseable {
    */
   public StoreManifest createManifest() {
     flushBuffer();
+    installWrites(true);
     List<List<StoreManifest.FileExtent>> described = new ArrayList<>();
     for (Run run : runs) {
       run.getExtents().forEach(extent -> extent.file().isPublished = true);
@@ -230,6 +306,7 @@ public final class SortedStore implements AutoCloseable {
 
   private void addRuns(StoreManifest manifest, HashRange hashes, Function<String, RunFile> opener) {
     flushBuffer();
+    installWrites(true);
     for (List<StoreManifest.FileExtent> extents : manifest.runs()) {
       runs.add(new Run());
       for (StoreManifest.FileExtent extent : extents) {
@@ -260,12 +337,16 @@ public final class SortedStore implements AutoCloseable {
 
   /** Returns the number of filters that the search for an absent key tests. */
   public int getRunCount() {
-    return runs.size();
+    return runs.size() + pendingWrites.size();
   }
 
   @Override
   public void close() {
-    compactions.forEach(Compaction::discardOutput);
+    prefetches.forEach(Prefetch::releaseFiles);
+    prefetches.clear();
+    pendingWrites.forEach(PendingWrite::discardFile);
+    pendingWrites.clear();
+    compactions.forEach(Compaction::discardFile);
     compactions.clear();
     deleteRange(Keys.FIRST, null);
   }
@@ -279,6 +360,7 @@ public final class SortedStore implements AutoCloseable {
   }
 
   EntryCursor openCursor(byte[] fromKey) {
+    installWrites(true);
     List<EntryCursor> sources = new ArrayList<>();
     runs.forEach(run -> sources.add(new RunCursor(run, fromKey, hashOffset)));
     sources.add(openBufferCursor(fromKey));
@@ -298,33 +380,47 @@ public final class SortedStore implements AutoCloseable {
   }
 
   private void flushBuffer() {
-    writeRun(
-        buffer.size(),
-        visitor -> {
-          EntryCursor entries = openBufferCursor(Keys.FIRST);
-          for (Entry entry = entries.readNextEntry();
-              entry != null;
-              entry = entries.readNextEntry()) {
-            visitor.accept(entry);
-          }
-        });
-    buffer.clear();
-    bufferBytes = 0;
-  }
-
-  private void writeRun(int entryCount, Consumer<Consumer<Entry>> sortedEntries) {
-    if (entryCount == 0) {
+    if (buffer.isEmpty()) {
       return;
     }
-    RunFileWriter writer = new RunFileWriter(directory, entryCount);
-    sortedEntries.accept(writer::addEntry);
-    Run run = new Run();
-    run.addExtent(writer.finishFile());
-    runs.add(run);
+    WriteBatch batch = new WriteBatch();
+    EntryCursor entries = openBufferCursor(Keys.FIRST);
+    for (Entry entry = entries.readNextEntry(); entry != null; entry = entries.readNextEntry()) {
+      batch.addEntry(entry);
+    }
+    buffer.clear();
+    bufferBytes = 0;
+    startWrite(batch);
+  }
+
+  private void startWrite(WriteBatch batch) {
+    if (batch.getEntryCount() == 0) {
+      return;
+    }
+    installWrites(false);
+    StateExecutors executors = directory.getExecutors();
+    MemoryReservation memory = executors.writeBuffers().openReservation();
+    boolean isAdmitted = batch.estimateHeapBytes() <= executors.writeBuffers().getOwnFreeBytes();
+    memory.setBytes(isAdmitted ? batch.estimateHeapBytes() : 0);
+    pendingWrites.add(
+        new PendingWrite(
+            batch, directory, isAdmitted ? executors.writes() : Runnable::run, memory));
     modificationCount++;
-    long remainingBytes = CompactionPolicy.FORCED_BYTES_PER_WRITTEN_BYTE * run.getSizeBytes();
-    while (remainingBytes > 0 && runs.size() > CompactionPolicy.MAX_RUN_COUNT && compactSlice()) {
-      remainingBytes -= COMPACTION_SLICE_BYTES;
+    installWrites(!isAdmitted);
+    if (runs.size() > CompactionPolicy.MAX_RUN_COUNT) {
+      finishMerge();
+    }
+    if (runs.size() > CompactionPolicy.URGENT_RUN_COUNT) {
+      compactSlice();
+    }
+  }
+
+  /** Makes runs of the finished batches, or with {@code isWaiting} of all. */
+  private void installWrites(boolean isWaiting) {
+    while (!pendingWrites.isEmpty() && (isWaiting || pendingWrites.getFirst().isDone())) {
+      runs.add(pendingWrites.getFirst().awaitRun());
+      pendingWrites.removeFirst();
+      modificationCount++;
     }
   }
 

@@ -9,12 +9,15 @@ import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.engine.ShardRange;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.simulator.Simulation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SortedStoreTest {
   private record Value(byte[] bytes, long expiryTime) {}
@@ -37,8 +40,34 @@ class SortedStoreTest {
       new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {}).getContext().disk();
   private final NavigableMap<byte[], Value> expected = new TreeMap<>(Arrays::compareUnsigned);
 
+  private final List<Runnable> tasks = new ArrayList<>();
+  private final MemoryPool writeBuffers = new MemoryPool(64 << 10);
+
   private static SortedStore createStore(Disk directory) {
     return new SortedStore(new RunDirectory(directory, _ -> true), 0, 4096);
+  }
+
+  /** Creates a store whose background work waits in {@link #tasks}. */
+  private SortedStore createDeferringStore(Disk directory) {
+    StateExecutors executors = new StateExecutors(tasks::add, tasks::add, tasks::add, writeBuffers);
+    return new SortedStore(new RunDirectory(directory, _ -> true, executors), 0, 4096);
+  }
+
+  private SortedStore createStore(boolean defersTasks) {
+    return defersTasks ? createDeferringStore(disk) : createStore(disk);
+  }
+
+  /** Runs a random task in one of {@code period} calls. */
+  private void runSomeTask(Random random, int period) {
+    if (!tasks.isEmpty() && random.nextInt(period) == 0) {
+      tasks.remove(random.nextInt(tasks.size())).run();
+    }
+  }
+
+  private void runAllTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
   }
 
   /** Few byte values give long common prefixes, and keys that differ only in trailing zeros. */
@@ -99,11 +128,25 @@ class SortedStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void agreesWithTreeMap(int seed) {
+  @CsvSource({
+    "1, false",
+    "2, false",
+    "3, false",
+    "4, false",
+    "5, false",
+    "6, false",
+    "1, true",
+    "2, true",
+    "3, true",
+    "4, true",
+    "5, true",
+    "6, true"
+  })
+  void agreesWithTreeMap(int seed, boolean defersTasks) {
     Random random = new Random(seed);
-    SortedStore store = createStore(disk);
+    SortedStore store = createStore(defersTasks);
     for (int time = 0; time < 6000; time++) {
+      runSomeTask(random, seed * seed);
       byte[] key = createKey(random);
       byte[] value = createValue(random);
       int choice = random.nextInt(100);
@@ -129,7 +172,7 @@ class SortedStoreTest {
         store.putValue(key, value, SortedStore.NO_EXPIRY);
         compactFully(store);
         store.close();
-        store = createStore(disk);
+        store = createStore(defersTasks);
         RecordCodec<StoreManifest> codec = RecordCodec.of(StoreManifest.class);
         store.openFiles(codec.decode(codec.encode(manifest)));
       } else if (choice < 85) {
@@ -142,6 +185,54 @@ class SortedStoreTest {
           expected.containsKey(probe) ? expected.get(probe).bytes : null, store.getValue(probe));
     }
     assertEntries(expected, store.scanPrefix(new byte[0]));
+  }
+
+  @Test
+  void writesAndMergesTouchNoFileOnTheOwnersThread() {
+    SortedStore store = createDeferringStore(disk);
+    for (int part = 0; part < 4; part++) {
+      writeNumbers(store, 50 * part, 50 * part + 100, (byte) part);
+    }
+    assertEquals(List.of(), disk.listNames());
+    expected.forEach((key, value) -> assertArrayEquals(value.bytes, store.getValue(key)));
+    runAllTasks();
+    compactFully(store);
+    assertEquals(4, disk.listNames().size());
+    assertEquals(0, writeBuffers.getReservedBytes());
+    runAllTasks();
+    compactFully(store);
+    assertEquals(1, disk.listNames().size());
+    assertEntries(expected, store.scanPrefix(new byte[0]));
+  }
+
+  @Test
+  void memoryAndRunsStayBoundedWhileTheExecutorsStall() {
+    SortedStore store = createDeferringStore(disk);
+    boolean wasBacklogged = false;
+    for (int part = 0; part < 300; part++) {
+      writeNumbers(store, 100 * part, 100 * part + 100, (byte) part);
+      wasBacklogged |= store.isBacklogged();
+      assertTrue(writeBuffers.getFreeBytes() >= 0);
+      assertTrue(store.getRunCount() < 2 * CompactionPolicy.MAX_RUN_COUNT);
+    }
+    assertTrue(wasBacklogged);
+    assertEntries(expected, store.scanPrefix(new byte[0]));
+    store.close();
+    runAllTasks();
+    assertEquals(List.of(), disk.listNames());
+  }
+
+  @Test
+  void listedFileOutlivesItsCompaction() {
+    RunDirectory directory = new RunDirectory(disk, _ -> true);
+    SortedStore store = new SortedStore(directory, 0, 4096);
+    for (int part = 0; part < 4; part++) {
+      writeNumbers(store, 0, 100, (byte) part);
+    }
+    List<String> checkpointedNames = directory.getFileNames();
+    compactFully(store);
+    assertEquals(1, store.getRunCount());
+    assertTrue(disk.listNames().containsAll(checkpointedNames));
   }
 
   @Test

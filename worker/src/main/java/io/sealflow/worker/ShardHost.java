@@ -247,6 +247,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   @Override
+  public void onStateTaskDone() {
+    maintenanceTask.schedule();
+    task.schedule();
+  }
+
+  @Override
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
     stopReplica("output " + output + " is not deterministic: " + detail, null, false);

@@ -15,7 +15,6 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.memory.MemoryReservation;
-import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
@@ -104,8 +103,7 @@ final class ShardReplica
     this.context = context;
     memoryBudget = resources.memory().budget();
 
-    long outputBudgetBytes =
-        resources.settings().memoryBudgetBytes() / countWrittenOutputs(context);
+    long outputBudgetBytes = resources.settings().getOutputBudgetBytes(context);
     maxPendingRows = resources.arrivalLogs().getMaxPendingRows(outputBudgetBytes);
     unmatchedRowLimit =
         Math.max(
@@ -122,7 +120,7 @@ final class ShardReplica
         resources.createEngine(
             context,
             pipeline,
-            new StageEngine.Context(this::emitRows, directory, memoryBudget, callbackPolicy));
+            resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
     driver = createDriver(resources, start);
@@ -198,17 +196,6 @@ final class ShardReplica
         new SpilledOutput(directory, log, hasSpillSpace),
         holdsOutput,
         maxPendingRows);
-  }
-
-  /** Returns the written outputs of all shards of the version; at least 1. */
-  private static int countWrittenOutputs(ShardContext context) {
-    IdRange stages = context.getVersion().stages();
-    return Math.max(
-        1,
-        context.topology().stages().subList(stages.start(), stages.end()).stream()
-            .filter(stage -> stage.mode().hasWrittenOutputs())
-            .mapToInt(stage -> stage.shardCount() * stage.outputs().size())
-            .sum());
   }
 
   @Override
@@ -313,6 +300,9 @@ final class ShardReplica
     isOutOfSpillSpace = lacksSpillSpace();
     if (isOutOfSpillSpace) {
       return !steps.isRunning() && driver.beginReadyStep(limit);
+    }
+    if (engine.awaitsDisk()) {
+      return false;
     }
     if (steps.isRunning()) {
       steps.continueStep();

@@ -12,14 +12,20 @@ import java.util.function.LongSupplier;
  * @param budget the waiting rows and the cached state of the engines
  * @param checkpoints the buffers of the state files that are being written
  * @param spareReadAhead what busy streams read ahead beyond their replica's reservation
+ * @param writeBuffers the evicted entries that are being written
  */
 record WorkerMemory(
-    MemoryPool pool, MemoryBudget budget, MemoryPool checkpoints, MemoryPool spareReadAhead) {
+    MemoryPool pool,
+    MemoryBudget budget,
+    MemoryPool checkpoints,
+    MemoryPool spareReadAhead,
+    MemoryPool writeBuffers) {
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
   // rest of the heap is for output logs, transient batches and the garbage collector.
   private static final double POOL_FACTOR = 2.25;
   private static final double CHECKPOINT_FACTOR = 0.25;
   private static final double SPARE_READ_AHEAD_FACTOR = 0.25;
+  private static final double WRITE_BUFFER_FACTOR = 0.25;
 
   /** What one replica holds outside its engine. */
   record Buffers(MemoryReservation readAhead, MemoryReservation checkpoint) {
@@ -35,6 +41,7 @@ record WorkerMemory(
         pool,
         new MemoryBudget(pool, memoryBudgetBytes, spillSpaceBytes),
         pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)),
-        pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)));
+        pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)),
+        pool.createChild((long) (WRITE_BUFFER_FACTOR * (double) memoryBudgetBytes)));
   }
 }

@@ -1,7 +1,10 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateExecutors;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.storage.journal.Journal;
@@ -31,7 +34,15 @@ record WorkerResources(
     WorkerMemory memory,
     BooleanSupplier hasSpillSpace,
     ShardScheduler scheduler,
-    Executor backgroundExecutor) {
+    Executor backgroundExecutor,
+    StateExecutors stateExecutors) {
+  StageEngine.Context createEngineContext(
+      ShardContext shard, StageEngine.Emitter emitter, Disk directory, CallbackPolicy policy) {
+    Runnable listener = () -> shard.node().loop().execute(shard.listener()::onStateTaskDone);
+    return new StageEngine.Context(
+        emitter, directory, memory.budget(), policy, stateExecutors.withListener(listener));
+  }
+
   /** Reserves the read-ahead of a new replica of {@code shard}. */
   WorkerMemory.Buffers reserveBuffers(ShardContext shard) {
     MemoryReservation readAhead = memory.pool().openReservation();

@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
@@ -58,7 +59,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
    * Starts the role.
    *
    * @param pipelineSupplier returns the active version, or null while none is compiled
-   * @param backgroundExecutor restores tables; in a simulation, the event loop
+   * @param backgroundExecutor restores tables, and writes, merges and prefetches their files; in a
+   *     simulation, the event loop
    */
   public WorkerRole(
       NodeContext node,
@@ -74,6 +76,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
+    WorkerMemory memory =
+        WorkerMemory.create(settings.memoryBudgetBytes(), this::getSpillSpaceBytes);
     resources =
         new WorkerResources(
             settings,
@@ -87,11 +91,12 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 settings.memoryBudgetBytes(),
                 scheduler::getTotalBusyNanos),
             new LogDependencies(node.node().name(), metadata, feeds, writers),
-            WorkerMemory.create(settings.memoryBudgetBytes(), this::getSpillSpaceBytes),
+            memory,
             () -> hasSpillSpace,
             scheduler,
-            backgroundExecutor);
-    feeds.setSpareReadAhead(resources.memory().spareReadAhead());
+            backgroundExecutor,
+            StateExecutors.create(backgroundExecutor, memory.writeBuffers()));
+    feeds.setSpareReadAhead(memory.spareReadAhead());
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     resources.dependencies().monitorDependencies(readDependencies(node));
     node.metrics().addCollector(this::collectMetrics);

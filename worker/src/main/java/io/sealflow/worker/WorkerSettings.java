@@ -43,6 +43,17 @@ public record WorkerSettings(
     return (int) Math.min(MAX_FEED_WINDOW_BYTES, stageBytes / shard.countLocalShards());
   }
 
+  /** Returns an equal share of the budget for each written output of all shards of the version. */
+  long getOutputBudgetBytes(ShardContext shard) {
+    IdRange stages = shard.getVersion().stages();
+    int outputCount =
+        shard.topology().stages().subList(stages.start(), stages.end()).stream()
+            .filter(stage -> stage.mode().hasWrittenOutputs())
+            .mapToInt(stage -> stage.shardCount() * stage.outputs().size())
+            .sum();
+    return memoryBudgetBytes / Math.max(1, outputCount);
+  }
+
   /** Creates settings with the default {@code callbackTimeout}. */
   public WorkerSettings(
       long memoryBudgetBytes,

@@ -37,6 +37,7 @@ final class CallbackQueue {
   }
 
   private final ScratchStore store;
+  private final PrefetchQueue prefetchQueue;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private boolean isEnabled;
   private int maxPartRowCount = Integer.MAX_VALUE;
@@ -46,7 +47,9 @@ final class CallbackQueue {
   /** Parts start small, because the size of an object is unknown before its second callback. */
   private long appliedRowCount;
 
-  CallbackQueue(ScratchStore store) {
+  /** The rows of {@code prefetchQueue} come before this queue, and count as queued too. */
+  CallbackQueue(ScratchStore store, PrefetchQueue prefetchQueue) {
+    this.prefetchQueue = prefetchQueue;
     this.store = store;
   }
 
@@ -61,6 +64,7 @@ final class CallbackQueue {
 
   /** Lets rows wait from now on. Those of a restore are applied at once. */
   void enableQueueing() {
+    prefetchQueue.setEnabled(true);
     isEnabled = true;
   }
 
@@ -79,6 +83,9 @@ final class CallbackQueue {
   /** Applies a slice of the queued rows; returns true if none remains. */
   boolean applySlice() {
     sliceEmittedBytes = 0;
+    if (!prefetchQueue.applySlice()) {
+      return false;
+    }
     if (entries.isEmpty()) {
       return true;
     }
@@ -92,7 +99,12 @@ final class CallbackQueue {
     return true;
   }
 
+  PrefetchQueue getPrefetchQueue() {
+    return prefetchQueue;
+  }
+
   void applyAllRows() {
+    prefetchQueue.applyAllRows();
     for (boolean isComplete = false; !isComplete; ) {
       isComplete = applySlice();
     }
@@ -121,7 +133,8 @@ final class CallbackQueue {
     return position;
   }
 
-  private static Rows copyRows(Rows rows, int start) {
+  /** Returns the rows from {@code start} on, in arrays of their own. */
+  static Rows copyRows(Rows rows, int start) {
     int[] indexes = Batches.getRange(start, rows.getRowCount());
     Rows copy = Rows.of(Batch.of(indexes.length));
     for (int index = 0; index < rows.getColumnCount(); index++) {

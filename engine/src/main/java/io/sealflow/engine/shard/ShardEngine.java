@@ -88,7 +88,8 @@ public final class ShardEngine implements StageEngine {
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     scratchStore = new ScratchStore(context.spillDirectory(), budget);
-    callbackQueue = new CallbackQueue(scratchStore);
+    cache = new StateCache(context.spillDirectory(), budget, context.stateExecutors());
+    callbackQueue = new CallbackQueue(scratchStore, new PrefetchQueue(cache));
     Emitter emitter =
         stage.mode().hasWrittenOutputs()
             ? callbackQueue.limitOutput(context.emitter())
@@ -100,7 +101,6 @@ public final class ShardEngine implements StageEngine {
         new StageInputs(
             stagePlan.shuffles(), runners, outputs, sources, context, () -> evictState(true));
     ShardRange keys = new ShardRange(shard, stage.shardCount());
-    cache = new StateCache(context.spillDirectory(), budget);
     addTables(HashRange.of(keys));
     snapshots =
         new ShardSnapshots(
@@ -301,9 +301,11 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public void flush() {
-    for (boolean isComplete = false; !isComplete; ) {
-      isComplete = continueFlush();
+    if (orderedRows != null) {
+      orderedRows.flush();
     }
+    callbackQueue.applyAllRows();
+    outputs.flush();
   }
 
   @Override
@@ -356,6 +358,7 @@ public final class ShardEngine implements StageEngine {
   public Settlement settleState(Set<String> components) {
     callbackQueue.enableQueueing();
     callbackQueue.applyAllRows();
+    callbackQueue.getPrefetchQueue().setEnabled(false);
     return new ShardSettlement(runners, inputs, callbackQueue, components, this::reportWindowState);
   }
 
@@ -421,6 +424,11 @@ public final class ShardEngine implements StageEngine {
     boolean hasWork = cache.evictExcess() || cache.compactSlice();
     measureWindowState();
     return hasWork;
+  }
+
+  @Override
+  public boolean awaitsDisk() {
+    return cache.isPrefetching() || cache.isBacklogged();
   }
 
   @Override

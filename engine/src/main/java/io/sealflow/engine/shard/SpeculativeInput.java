@@ -5,6 +5,7 @@ import io.sealflow.engine.buffer.RowBuffer;
 import io.sealflow.engine.buffer.SpeculativeRows;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.operators.Speculation;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 final class SpeculativeInput implements PreSortBuffer {
   private final Speculation speculation;
   private final TaskRunner runner;
+  private final Task.Input input;
   private final RowBuffer buffer;
   private final MemoryBudget.Account budget;
   private final Layout shuffleLayout;
@@ -42,6 +44,7 @@ final class SpeculativeInput implements PreSortBuffer {
     this.buffer = buffer;
     this.budget = budget;
     runner = member.runner();
+    input = member.input();
     maskBits = shuffleLayout.getMaskBits(List.of(member.input().stream()));
     List<String> fields =
         shuffleLayout.fields().stream()
@@ -69,6 +72,15 @@ final class SpeculativeInput implements PreSortBuffer {
   @Override
   public void acceptRows(Batch shuffled) {
     Batch offered = shuffleLayout.selectRows(shuffled.project(offeredColumns), shuffled, maskBits);
+    if (runner.mustAwaitState(input, offeredPort.selectRows(offered))) {
+      Batch copy = offered.gather(Batches.getRange(0, offered.rowCount()), 0, offered.rowCount());
+      runner.getPrefetchQueue().addRows(copy.rowCount(), () -> offerRows(copy));
+    } else {
+      offerRows(offered);
+    }
+  }
+
+  private void offerRows(Batch offered) {
     Batch rows = offered.project(bufferedColumns);
     ClosedRegion region = buffer.getRegion();
     long[] minimums = region.getMinimums(rows);

@@ -303,7 +303,27 @@ final class TaskRunner {
     if (deleter != null && !input.handling().isBuffered()) {
       deleter.requireOpen(rows.project(gateColumns.get(input.index())).toBatch());
     }
+    if (!sharing.isSpeculative && mustAwaitState(input, rows)) {
+      Rows copy = CallbackQueue.copyRows(rows, 0);
+      getPrefetchQueue().addRows(copy.getRowCount(), () -> submitRows(input, copy));
+    } else {
+      submitRows(input, rows);
+    }
+  }
 
+  /**
+   * Returns whether {@code rows} must go through the {@link #getPrefetchQueue}. A speculation reads
+   * the state between its calls to {@link #process}, so it asks this itself, when rows arrive.
+   */
+  boolean mustAwaitState(Task.Input input, Rows rows) {
+    return getPrefetchQueue().mustQueue(() -> operator.requestState(input.index(), rows));
+  }
+
+  PrefetchQueue getPrefetchQueue() {
+    return callbackQueue.getPrefetchQueue();
+  }
+
+  private void submitRows(Task.Input input, Rows rows) {
     if (operator instanceof CustomOperator) {
       callbackQueue.submitRows(rows, part -> applyPart(input, part));
     } else {
@@ -336,7 +356,13 @@ final class TaskRunner {
     if (deleter != null) {
       deleter.requireOpen(partials.project(Batches.getRange(0, factory.getGateFields().size())));
     }
-    operator.mergePartials(Rows.of(partials));
+    Rows rows = Rows.of(partials);
+    if (getPrefetchQueue().mustQueue(() -> operator.requestPartialState(rows))) {
+      Rows copy = CallbackQueue.copyRows(rows, 0);
+      getPrefetchQueue().addRows(copy.getRowCount(), () -> operator.mergePartials(copy));
+    } else {
+      operator.mergePartials(rows);
+    }
   }
 
   SlicedTask advanceTime(long timeMillis) {

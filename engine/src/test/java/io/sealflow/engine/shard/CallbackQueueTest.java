@@ -3,10 +3,14 @@ package io.sealflow.engine.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.engine.TestDisks;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.ScratchStore;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.StateExecutors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +25,14 @@ class CallbackQueueTest {
 
   @Test
   void eachCallUndoesFewCallbacksAndKeepsTheOrder() {
-    CallbackQueue queue = new CallbackQueue(store);
+    CallbackQueue queue =
+        new CallbackQueue(
+            store,
+            new PrefetchQueue(
+                new StateCache(
+                    TestDisks.createDisk(),
+                    new MemoryBudget(Long.MAX_VALUE),
+                    StateExecutors.INLINE)));
     queue.enableQueueing();
     long[] reusedIds = new long[100];
     for (long firstId : new long[] {0, 100, 200}) {

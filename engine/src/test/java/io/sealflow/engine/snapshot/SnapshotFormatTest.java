@@ -7,6 +7,7 @@ import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StateExecutors;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -35,7 +36,8 @@ class SnapshotFormatTest {
             new SnapshotFormat.Header(new ShardRange(0, 1), Map.of(), List.of(), false, List.of()),
             List.of(() -> contents),
             List.of(),
-            new StateCache(TestDisks.createDisk(), new MemoryBudget(Long.MAX_VALUE)),
+            new StateCache(
+                TestDisks.createDisk(), new MemoryBudget(Long.MAX_VALUE), StateExecutors.INLINE),
             new DataOutputStream(bytes))
         .complete();
     var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));

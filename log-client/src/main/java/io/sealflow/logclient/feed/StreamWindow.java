@@ -36,8 +36,7 @@ final class StreamWindow implements AutoCloseable {
    */
   void resizeWindow(int shareBytes, long consumedBytes, long bufferedBytes) {
     MemoryPool pool = borrowed.getPool();
-    // The parent pool is full whenever state is evicted, which then makes room for this one.
-    long spareBytes = pool.getCapacityBytes() - pool.getReservedBytes();
+    long spareBytes = pool.getOwnFreeBytes();
     long currentBytes = getBytes(shareBytes);
     long usedBytes = Math.max(WINDOW_BYTES_PER_CONSUMED_BYTE * consumedBytes, bufferedBytes);
     long targetBytes =

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Divides input into chunks, and closes the tables of an {@link OperatorLogic}. */
@@ -52,6 +53,31 @@ public class KeyedOperator implements StatefulOperator {
     context.selectInput(input);
     visitChunks(
         rows.retainColumns(readColumns.get(input)), chunk -> logic.processChunk(input, chunk));
+  }
+
+  @Override
+  public boolean requestState(int input, Rows rows) {
+    // The logic of a sliding aggregate appends its window fields itself.
+    return context.getGate().getColumns(input).stream()
+            .allMatch(column -> column < rows.getColumnCount() && rows.hasColumn(column))
+        && requestKeys(context.getGate().getKeys(input, rows));
+  }
+
+  @Override
+  public boolean requestPartialState(Rows partials) {
+    return requestKeys(
+        partials.project(IntStream.range(0, context.getGate().fields().size()).toArray()));
+  }
+
+  /** Only the logic knows the keys of the tables that have more fields than the gate. */
+  private boolean requestKeys(Rows keys) {
+    boolean isRequested = false;
+    for (NamedTable named : getTables()) {
+      if (named.table().isCold() && named.table().getFields().equals(context.getGate().fields())) {
+        isRequested |= named.table().requestKeys(keys.toBatch());
+      }
+    }
+    return isRequested;
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * For each slot of a table, how it relates to the disk and how recently it was used. A slot without
- * flags is new and has just been used. A table that has written nothing keeps no flags.
+ * flags is dirty and has just been used. A table that has written nothing keeps no flags.
  */
 final class CacheFlags {
   /** The disk has a version of the partition. */
@@ -13,13 +13,43 @@ final class CacheFlags {
   /** That version is current. */
   static final int CLEAN = 0x20;
 
-  /** No access has followed the last eviction from the slot's lane. */
-  static final int UNREFERENCED = 0x10;
+  /** The slot has been added, and the access that caused this is yet to be recorded. */
+  private static final int ADDED = 0x80;
+
+  /**
+   * The bits that count the rounds of the eviction's clock since the last access. With all set, the
+   * next round evicts the partition. Its first access leaves them set, so that keys which are used
+   * once do not displace the others.
+   */
+  private static final int IDLE_MASK = 0x18;
+
+  private static final int IDLE_UNIT = 0x08;
 
   /** The bits that count the checkpoints since the last access, while the slot is dirty. */
-  private static final int AGE_MASK = 0x0F;
+  private static final int AGE_MASK = 0x07;
+
+  /** The calls of {@link #countIdleRound}. */
+  long visitCount;
 
   private byte[] flags = {};
+
+  /** Resets the flags of a slot that gets a new partition. */
+  void markAdded(int slot) {
+    if (flags.length > 0) {
+      setFlags(slot, ADDED);
+    }
+  }
+
+  /** Counts a round of the clock, and returns whether that round may evict {@code slot}. */
+  boolean countIdleRound(int slot) {
+    visitCount++;
+    int oldFlags = getFlags(slot);
+    if ((oldFlags & IDLE_MASK) == IDLE_MASK) {
+      return true;
+    }
+    setFlags(slot, oldFlags + IDLE_UNIT);
+    return false;
+  }
 
   boolean hasFlag(int slot, int flag) {
     return (getFlags(slot) & flag) != 0;
@@ -55,7 +85,9 @@ final class CacheFlags {
     byte[] bytes = flags;
     for (int index = 0; bytes.length > 0 && index < count; index++) {
       if (slots[index] < bytes.length) {
-        bytes[slots[index]] &= STORED;
+        // The sign extension of ADDED selects IDLE_MASK.
+        int oldFlags = bytes[slots[index]];
+        bytes[slots[index]] = (byte) ((oldFlags & STORED) | ((oldFlags >> Byte.SIZE) & IDLE_MASK));
       }
     }
   }

@@ -31,6 +31,9 @@ final class KeyIndex {
   /** The head of the list of removed slots, which are linked through their first word. */
   int freeSlot = SlotStore.NO_SLOT;
 
+  /** Those of them that an eviction has removed. */
+  int evictedCount;
+
   /** The entries that are not empty. */
   private int usedCount;
 

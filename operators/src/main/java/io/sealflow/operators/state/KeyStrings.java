@@ -151,7 +151,11 @@ final class KeyStrings {
       }
     }
     int expectedByteCount = Math.ceilDiv(liveByteCount, stringCount) * (endSlot - firstSlot);
-    byte[] bytes = new byte[Math.max(2 * liveByteCount, expectedByteCount + expectedByteCount / 8)];
+    // Evictions replace the strings of full pages, which then do not grow.
+    int spareByteCount = store.evictedSlotCount > 0 ? liveByteCount / 4 : liveByteCount;
+    byte[] bytes =
+        new byte
+            [Math.max(liveByteCount + spareByteCount, expectedByteCount + expectedByteCount / 8)];
     int usedCount = 0;
     for (int slot = firstSlot; stringCount > 1 && slot < endSlot; slot++) {
       for (int field = 0; field < fieldCount; field++) {

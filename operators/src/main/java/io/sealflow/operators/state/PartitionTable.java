@@ -26,8 +26,6 @@ public final class PartitionTable {
   /** The slots that one slice of a longer visit covers. */
   public static final int SLOTS_PER_SLICE = 16 * Slots.CHUNK_ROW_COUNT;
 
-  private static final int RECENT_WINDOW_COUNT = 8;
-
   /** The heap of a window apart from its slots, also while it is on disk. */
   private static final long WINDOW_BYTES = 640;
 
@@ -141,6 +139,27 @@ public final class PartitionTable {
     return probeKeys(keys, false);
   }
 
+  /** Returns whether recent lookups have read from the device. */
+  public boolean isCold() {
+    return store.stored != null && store.stored.entries.isCold();
+  }
+
+  /**
+   * Adds those of {@code keys} that may be only on disk to the next {@link
+   * StateCache#startPrefetch}, and returns whether there are any. That invalidates the table's
+   * {@link Slots}.
+   */
+  public boolean requestKeys(Batch keys) {
+    boolean isRequested = false;
+    for (int from = 0; from < keys.rowCount(); from += Slots.CHUNK_ROW_COUNT) {
+      Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
+      reserveRows(chunk.rowCount());
+      WindowTable[] rowWindows = resolveWindows(chunk.project(windowColumns), false);
+      isRequested |= finder.requestMisses(rowWindows, chunk.project(keyColumns));
+    }
+    return isRequested;
+  }
+
   public long getPartitionCount() {
     return windows.getTables().stream().mapToLong(WindowTable::getPartitionCount).sum();
   }
@@ -246,7 +265,6 @@ public final class PartitionTable {
     for (int from = 0; from < keys.rowCount(); from += Slots.CHUNK_ROW_COUNT) {
       Batch chunk = keys.slice(from, Math.min(keys.rowCount(), from + Slots.CHUNK_ROW_COUNT));
       reserveRows(chunk.rowCount());
-
       finder.findSlots(new WindowTable[] {window}, chunk, false);
       int[] slots = finder.slots;
       for (int row = 0; row < chunk.rowCount(); row++) {
@@ -534,7 +552,6 @@ public final class PartitionTable {
 
   private void reserveRows(int rowCount) {
     if (hashes.length < rowCount) {
-
       hashes = new long[rowCount];
     }
   }
@@ -553,32 +570,9 @@ public final class PartitionTable {
     return new Slots(store, finder.slots, finder.offsets, rowCount);
   }
 
-  /** Returns the window of each row, or only one if all rows are in it. */
   private WindowTable[] resolveWindows(Batch values, boolean isInserting) {
-    int rowCount = values.rowCount();
-    EncodedKeys encoded =
-        values.columns().stream().allMatch(Column::isConstant)
-            ? null
-            : EncodedKeys.encode(windowFields, values, hashes);
-    if (encoded == null || encoded.isConstant(rowCount)) {
-      return new WindowTable[] {resolveWindow(values, 0, isInserting)};
-    }
-    WindowTable[] rowWindows = new WindowTable[rowCount];
-    int[] recentRows = new int[RECENT_WINDOW_COUNT];
-    int lookupCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int recent = Math.min(lookupCount, RECENT_WINDOW_COUNT) - 1;
-      while (recent >= 0 && !encoded.haveEqualWords(row, recentRows[recent])) {
-        recent--;
-      }
-      if (recent >= 0) {
-        rowWindows[row] = rowWindows[recentRows[recent]];
-      } else {
-        recentRows[lookupCount++ % RECENT_WINDOW_COUNT] = row;
-        rowWindows[row] = resolveWindow(values, row, isInserting);
-      }
-    }
-    return rowWindows;
+    return RowWindows.findWindows(
+        windowFields, values, hashes, row -> resolveWindow(values, row, isInserting));
   }
 
   private WindowTable resolveWindow(Batch values, int row, boolean isInserting) {

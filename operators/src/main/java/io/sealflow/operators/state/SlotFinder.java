@@ -24,15 +24,41 @@ final class SlotFinder {
 
   /** {@code rowWindows} has the window of each of {@code keys}, or only one if all are in it. */
   void findSlots(WindowTable[] rowWindows, Batch keys, boolean isInserting) {
-    if (slots.length < keys.rowCount()) {
-      slots = new int[keys.rowCount()];
-      offsets = new int[keys.rowCount()];
-    }
+    reserveRows(keys.rowCount());
     if (rowWindows.length == 1 && hasSmallDictionary(keys)) {
       probeDictionary(rowWindows, keys, isInserting);
     } else {
       probeRows(rowWindows, keys, isInserting);
     }
+  }
+
+  /** See {@link PartitionTable#requestKeys}; the arguments are those of {@link #findSlots}. */
+  boolean requestMisses(WindowTable[] rowWindows, Batch keys) {
+    reserveRows(keys.rowCount());
+    EncodedKeys encoded = table.encodeKeyValues(keys);
+    prober.findSlots(rowWindows, encoded, keys.rowCount(), false, slots, offsets);
+    int[] rows = findUncachedRows(rowWindows, encoded.words()[0], keys.rowCount());
+    if (rows.length > 0) {
+      table.getStoredPartitions().requestKeys(gatherKeys(rowWindows, keys, rows));
+    }
+    return rows.length > 0;
+  }
+
+  private void reserveRows(int rowCount) {
+    if (slots.length < rowCount) {
+      slots = new int[rowCount];
+      offsets = new int[rowCount];
+    }
+  }
+
+  /** Returns all key columns of {@code rows}. */
+  private Batch gatherKeys(WindowTable[] rowWindows, Batch keys, int[] rows) {
+    Batch windowValues =
+        rowWindows.length == 1
+            ? rowWindows[0].windowValues.gather(new int[rows.length], 0, rows.length)
+            : BatchBuilder.concatenate(
+                Arrays.stream(rows).mapToObj(row -> rowWindows[row].windowValues).toList());
+    return table.joinKeys(windowValues, keys.gather(rows, 0, rows.length));
   }
 
   private static boolean hasSmallDictionary(Batch keys) {
@@ -83,15 +109,10 @@ final class SlotFinder {
     int windowMask = rowWindows.length > 1 ? -1 : 0;
     int[] rows = findUncachedRows(rowWindows, encoded.words()[0], keys.rowCount());
     if (rows.length > 0) {
-      Batch windowValues =
-          windowMask == 0
-              ? rowWindows[0].windowValues.gather(new int[rows.length], 0, rows.length)
-              : BatchBuilder.concatenate(
-                  Arrays.stream(rows).mapToObj(row -> rowWindows[row].windowValues).toList());
       table
           .getStoredPartitions()
           .loadPartitions(
-              table.joinKeys(windowValues, keys.gather(rows, 0, rows.length)),
+              gatherKeys(rowWindows, keys, rows),
               index -> rowWindows[rows[index] & windowMask].insertStoredKey(encoded, rows[index]));
     }
     if (windowMask == 0) {

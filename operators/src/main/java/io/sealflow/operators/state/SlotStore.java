@@ -54,6 +54,9 @@ final class SlotStore {
   /** The heap of the {@link DenseKeyCache}s of all windows. */
   long denseKeyBytes;
 
+  /** The slots that {@link WindowTable#evictInPlace} has freed, and that have not been reused. */
+  long evictedSlotCount;
+
   /**
    * Whether new pages share arrays. A shared array stays in the heap while any of its pages is
    * used.
@@ -286,13 +289,22 @@ final class SlotStore {
     }
     sparePages.clear();
     denseKeyBytes = 0;
+    evictedSlotCount = 0;
   }
 
   long estimateBytes() {
     return estimateBytes(slotCount, opaqueCount)
+        - estimateEvictedBytes(evictedSlotCount)
         + objectBytes
         + denseKeyBytes
         + keyStrings.getByteCount();
+  }
+
+  /** Returns the heap that as many new partitions can reuse. */
+  long estimateEvictedBytes(long evictedCount) {
+    return evictedCount == 0
+        ? 0
+        : estimateBytes(evictedCount, 0) + keyStrings.getByteCount() * evictedCount / slotCount;
   }
 
   private long estimateBytes(long slots, long opaqueObjects) {

@@ -2,6 +2,7 @@ package io.sealflow.operators.state;
 
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
@@ -10,6 +11,7 @@ import io.sealflow.store.SortedStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Keeps the tables of one engine within their share of the state pool, by moving partitions to
@@ -21,6 +23,9 @@ public final class StateCache implements AutoCloseable {
 
   /** Bounds the duration of an eviction. */
   private static final long MAX_HEADROOM_BYTES = 4 << 20;
+
+  /** A table is large if it has this share of the size of the largest. */
+  private static final int LARGE_TABLE_DIVISOR = 4;
 
   private static final long MAX_EVICTED_BYTES = 32 << 20;
 
@@ -57,11 +62,11 @@ public final class StateCache implements AutoCloseable {
   private final List<SortedStore> stores = new ArrayList<>();
 
   /** The owner of {@code directory} has the duties that {@link RunDirectory} describes. */
-  public StateCache(Disk directory, MemoryBudget budget) {
+  public StateCache(Disk directory, MemoryBudget budget, StateExecutors executors) {
     this.directory = directory;
     this.budget = budget;
     reservation = budget.getStatePool().openReservation();
-    files = new RunDirectory(directory, budget::hasSpillSpace);
+    files = new RunDirectory(directory, budget::hasSpillSpace, executors);
   }
 
   /**
@@ -114,8 +119,8 @@ public final class StateCache implements AutoCloseable {
   }
 
   /**
-   * Evicts what the pool asks for, from the largest tables first. No {@link Slots} may be in use.
-   * Returns whether that has freed memory.
+   * Evicts what the pool asks for. No {@link Slots} may be in use. Returns whether that has freed
+   * memory.
    */
   public boolean evictExcess() {
     return evictExcess(tables);
@@ -135,9 +140,7 @@ public final class StateCache implements AutoCloseable {
     if (evictedBytes == 0) {
       return false;
     }
-    List<StoredPartitions> largestFirst = new ArrayList<>(candidates);
-    largestFirst.sort(Comparator.comparingLong(stored -> -stored.table.estimateCacheBytes()));
-    for (StoredPartitions stored : largestFirst) {
+    for (StoredPartitions stored : orderForEviction(candidates)) {
       long remainingBytes = estimateBytes() - (startBytes - evictedBytes);
       if (remainingBytes > 0) {
         new TableEvictor(stored).evictBytes(remainingBytes);
@@ -145,6 +148,32 @@ public final class StateCache implements AutoCloseable {
     }
     updateReservation();
     return reservation.getBytes() < startBytes;
+  }
+
+  /**
+   * Of the large tables, the one whose clock is behind comes first. So they act as one cache, and
+   * each gets memory by its active keys. The small ones follow by size.
+   */
+  private static List<StoredPartitions> orderForEviction(List<StoredPartitions> candidates) {
+    List<StoredPartitions> ordered = new ArrayList<>(candidates);
+    ordered.sort(Comparator.comparingLong(stored -> -stored.table.estimateCacheBytes()));
+    double maxRoundCount = 0;
+    int largeCount = 0;
+    for (StoredPartitions stored : ordered) {
+      long byteCount = stored.table.estimateCacheBytes();
+      if (byteCount >= ordered.getFirst().table.estimateCacheBytes() / LARGE_TABLE_DIVISOR) {
+        maxRoundCount = Math.max(maxRoundCount, stored.clockRoundCount);
+        largeCount++;
+      }
+    }
+    for (StoredPartitions stored : ordered) {
+      // A table earns no debt while it is small.
+      stored.clockRoundCount = Math.max(stored.clockRoundCount, maxRoundCount - 1);
+    }
+    ordered
+        .subList(0, largeCount)
+        .sort(Comparator.comparingDouble(stored -> stored.clockRoundCount));
+    return ordered;
   }
 
   /** Returns 0 if the disk has no space. Only an engine above its fair share waits for that. */
@@ -171,9 +200,37 @@ public final class StateCache implements AutoCloseable {
     return hasSpace ? byteCount : 0;
   }
 
+  /** Returns whether recent lookups of some table have read from the device. */
+  public boolean isCold() {
+    return matchesAnyStore(SortedStore::isCold);
+  }
+
+  /** Starts to load the keys of {@link PartitionTable#requestKeys} into the page cache. */
+  public void startPrefetch() {
+    tables.forEach(StoredPartitions::startPrefetch);
+  }
+
+  public boolean isPrefetching() {
+    return matchesAnyStore(SortedStore::isPrefetching);
+  }
+
+  /** See {@link SortedStore#isBacklogged}. */
+  public boolean isBacklogged() {
+    return matchesAnyStore(SortedStore::isBacklogged);
+  }
+
+  private boolean matchesAnyStore(Predicate<SortedStore> predicate) {
+    for (SortedStore store : stores) {
+      if (predicate.test(store)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
-   * Does a slice of compaction in the store with the most runs that needs one. Returns whether any
-   * does.
+   * Calls {@link SortedStore#compactSlice}, first for the stores with the most runs. Returns
+   * whether one has had work.
    */
   public boolean compactSlice() {
     return stores.stream()

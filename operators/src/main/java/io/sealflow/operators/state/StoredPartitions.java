@@ -33,6 +33,9 @@ final class StoredPartitions {
   /** The mean heap of the recently evicted partitions. */
   long partitionBytes;
 
+  /** How often the clock of {@link TableEvictor} has passed all slots. */
+  double clockRoundCount;
+
   /** The rows whose key had to be searched on disk. */
   long missCount;
 
@@ -44,6 +47,7 @@ final class StoredPartitions {
   private CacheFlags flags;
   private final int[] hashColumns;
   private final WireWriter key = new WireWriter();
+  private final List<byte[]> requestedKeys = new ArrayList<>();
 
   /** Is empty between the calls to {@link StateCache}. */
   private WriteBatch pendingWrites = new WriteBatch();
@@ -105,10 +109,21 @@ final class StoredPartitions {
           int slot = insertRow.applyAsInt(row);
           if (!flags.hasFlag(slot, CacheFlags.STORED)) {
             slotCodec.decodeSlot(value, slot, sharedStrings);
-            flags.setFlags(slot, CacheFlags.STORED | CacheFlags.CLEAN);
+            flags.addFlags(slot, CacheFlags.STORED | CacheFlags.CLEAN);
             table.countUncached(table.getStore().getOwner(slot), -1);
           }
         });
+  }
+
+  void requestKeys(Batch keys) {
+    requestedKeys.addAll(encodeKeys(keys));
+  }
+
+  void startPrefetch() {
+    if (!requestedKeys.isEmpty()) {
+      entries.prefetchKeys(requestedKeys);
+      requestedKeys.clear();
+    }
   }
 
   /** Deletes the stored version of {@code slot}, which must still have its key. */

@@ -3,11 +3,15 @@ package io.sealflow.operators.state;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Queue;
 
 /** Chooses the partitions of one table that move to disk. */
 final class TableEvictor {
-  /** An eviction copies the partitions that stay in its lane, so it takes at least this share. */
+  /**
+   * An eviction that returns pages copies the partitions that stay in its lane, so it takes at
+   * least this share.
+   */
   private static final int MIN_EVICTED_SHARE_DIVISOR = 3;
 
   /**
@@ -33,6 +37,7 @@ final class TableEvictor {
   void evictBytes(long byteCount) {
     SlotStore store = table.getStore();
     long targetBytes = store.estimateBytes() - byteCount;
+    long startVisitCount = flags.visitCount;
     for (WindowTable window : table.findEvictableWindows()) {
       if (store.estimateBytes() <= targetBytes) {
         break;
@@ -42,35 +47,43 @@ final class TableEvictor {
       boolean isIdle = table.isIdle(window);
       store.sharesArrays = false;
       while (window.getLiveCount() > 0 && store.estimateBytes() > targetBytes) {
-        window.evictFromNextLane(slots -> evictSlots(window, slots, isIdle));
+        if (!isIdle && window.canEvictInPlace()) {
+          evictIdleSlots(window);
+        } else {
+          window.evictFromNextLane(slots -> evictSlots(window, slots, isIdle));
+        }
       }
       table.addRetainedBytes(window, window.estimateBytes() - windowBytes);
     }
+    stored.clockRoundCount +=
+        (double) (flags.visitCount - startVisitCount) / store.getSlotNumberLimit();
     stored.flushWrites();
     store.releaseSparePages();
   }
 
-  /** The clock algorithm: a partition stays for one more round if it was used. Returns those. */
-  private int[] evictSlots(WindowTable window, int[] slots, boolean evictsAll) {
-    int forcedCount =
-        evictsAll ? slots.length : Math.ceilDiv(slots.length, MIN_EVICTED_SHARE_DIVISOR);
-    for (int slot : slots) {
-      forcedCount -= flags.hasFlag(slot, CacheFlags.UNREFERENCED) ? 1 : 0;
+  /** The usual eviction of a full cache, which has to make room but not to shrink. */
+  private void evictIdleSlots(WindowTable window) {
+    int[] slots = window.advanceClock();
+    if (slots.length > 0) {
+      stored.writeSlots(window, slots);
+      window.evictInPlace(slots);
     }
-    int[] evicted = new int[slots.length];
-    int[] kept = new int[slots.length];
-    int evictedCount = 0;
-    int keptCount = 0;
-    for (int slot : slots) {
-      if (flags.hasFlag(slot, CacheFlags.UNREFERENCED) || forcedCount-- > 0) {
-        evicted[evictedCount++] = slot;
-      } else {
-        flags.addFlags(slot, CacheFlags.UNREFERENCED);
-        kept[keptCount++] = slot;
+  }
+
+  /** Moves the clock over all {@code slots}, and on until enough are idle. Returns the others. */
+  private int[] evictSlots(WindowTable window, int[] slots, boolean evictsAll) {
+    int minCount = evictsAll ? slots.length : Math.ceilDiv(slots.length, MIN_EVICTED_SHARE_DIVISOR);
+    BitSet isEvicted = new BitSet();
+    for (int count = 0, step = 0; step < slots.length || count < minCount; step++) {
+      int index = step % slots.length;
+      if (!isEvicted.get(index) && (evictsAll || flags.countIdleRound(slots[index]))) {
+        isEvicted.set(index);
+        count++;
       }
     }
-    stored.writeSlots(window, Arrays.copyOf(evicted, evictedCount));
-    return Arrays.copyOf(kept, keptCount);
+    stored.writeSlots(window, isEvicted.stream().map(index -> slots[index]).toArray());
+    isEvicted.flip(0, slots.length);
+    return isEvicted.stream().map(index -> slots[index]).toArray();
   }
 
   /**

@@ -21,6 +21,12 @@ final class WindowTable {
   /** Beyond this many pages, the window is divided into lanes. */
   private static final int MAX_UNDIVIDED_PAGE_COUNT = Lanes.COUNT / 2;
 
+  /** Bounds the heap that {@link #evictInPlace} declares free, as a share of the live slots. */
+  private static final int MAX_EVICTED_SLOT_DIVISOR = 6;
+
+  /** One {@link #advanceClock} covers at most this share of the pages. */
+  private static final int MAX_CLOCK_STEP_DIVISOR = 32;
+
   /** The window for which the table was created. */
   final Batch windowValues;
 
@@ -57,6 +63,11 @@ final class WindowTable {
   private int pageCount;
   private int liveCount;
   private int nextEvictedLane;
+  private int clockPageIndex;
+
+  /** The sum of {@link KeyIndex#evictedCount}. */
+  private int evictedCount;
+
   private @Nullable Map<SealKeyIndex.Owner, SealKeyIndex> sealKeyIndexes;
 
   WindowTable(Batch windowValues, SlotStore store) {
@@ -90,6 +101,7 @@ final class WindowTable {
   /** Returns an estimate of the heap of the partitions that are in memory. */
   long estimateBytes() {
     return Arrays.stream(pages, 0, pageCount).mapToLong(store::estimatePageBytes).sum()
+        - store.estimateEvictedBytes(evictedCount)
         + denseKeys.getByteCount();
   }
 
@@ -154,21 +166,72 @@ final class WindowTable {
 
   /** Does nothing if the slot has been removed, and no key has been inserted since. */
   void removeSlot(int slot) {
-    long[] page = store.getPage(slot);
-    int offset = store.getOffset(slot);
     if (store.isLive(slot)) {
       if (store.stored != null && store.flags.hasFlag(slot, CacheFlags.STORED)) {
         store.stored.deletePartition(this, slot);
       }
-      long hash = store.computeHash(slot);
-      KeyIndex index = getIndex(hash);
-      index.removeSlot(hash, slot);
-      denseKeys.setSlot(page[offset], SlotStore.NO_SLOT);
-      store.clearSlot(slot);
-      page[offset] = index.freeSlot;
-      index.freeSlot = slot;
-      liveCount--;
+      freeSlot(slot, store.computeHash(slot));
     }
+  }
+
+  private void freeSlot(int slot, long hash) {
+    long[] page = store.getPage(slot);
+    int offset = store.getOffset(slot);
+    KeyIndex index = getIndex(hash);
+    index.removeSlot(hash, slot);
+    denseKeys.setSlot(page[offset], SlotStore.NO_SLOT);
+    store.clearSlot(slot);
+    page[offset] = index.freeSlot;
+    index.freeSlot = slot;
+    liveCount--;
+  }
+
+  /**
+   * Returns whether {@link #evictInPlace} may free more slots. They count as free memory, although
+   * only this window can use them.
+   */
+  boolean canEvictInPlace() {
+    return !isSmall() && evictedCount < liveCount / MAX_EVICTED_SLOT_DIVISOR;
+  }
+
+  private boolean isSmall() {
+    return indexes.length == 1 || liveCount <= MAX_UNDIVIDED_PAGE_COUNT << store.pageShift;
+  }
+
+  /** Moves the clock over some pages, and returns the slots that it has found idle. */
+  int[] advanceClock() {
+    int[] idleSlots = new int[Slots.CHUNK_ROW_COUNT + store.slotMask];
+    int count = 0;
+    for (int visitedCount = 0;
+        count < Slots.CHUNK_ROW_COUNT && visitedCount <= pageCount / MAX_CLOCK_STEP_DIVISOR;
+        visitedCount++) {
+      clockPageIndex = clockPageIndex + 1 < pageCount ? clockPageIndex + 1 : 0;
+      int firstSlot = pages[clockPageIndex] << store.pageShift;
+      int endSlot = firstSlot + store.getPageSlotCount(pages[clockPageIndex]);
+      for (int slot = firstSlot; slot < endSlot; slot++) {
+        if (store.flags.countIdleRound(slot) && store.isLive(slot)) {
+          idleSlots[count++] = slot;
+        }
+      }
+    }
+    return Arrays.copyOf(idleSlots, count);
+  }
+
+  /** Frees clean {@code slots} for the next partitions of their lanes. No other slot moves. */
+  void evictInPlace(int[] slots) {
+    long[] hashes = store.computeHashes(slots);
+    prefetchBuckets(hashes, slots.length);
+    for (int row = 0; row < slots.length; row++) {
+      freeSlot(slots[row], hashes[row]);
+      addEvictedSlots(getIndex(hashes[row]), 1);
+    }
+    Objects.requireNonNull(store.stored).table.countUncached(this, slots.length);
+  }
+
+  private void addEvictedSlots(KeyIndex index, int deltaCount) {
+    index.evictedCount += deltaCount;
+    evictedCount += deltaCount;
+    store.evictedSlotCount += deltaCount;
   }
 
   /** Releases memory if most partitions have been removed. That renumbers the slots. */
@@ -195,7 +258,7 @@ final class WindowTable {
    */
   void evictFromNextLane(UnaryOperator<int[]> evictor) {
     int previousCount = liveCount;
-    if (indexes.length == 1 || liveCount <= MAX_UNDIVIDED_PAGE_COUNT << store.pageShift) {
+    if (isSmall()) {
       rebuildWindow(evictor.apply(getLiveSlots(0)));
     } else {
       int[] slots = indexes[nextEvictedLane].getSlots();
@@ -212,6 +275,7 @@ final class WindowTable {
     store.copyToSnapshot(oldSlots, oldSlots.length);
     BitSet oldPages = new BitSet();
     indexes[lane].pages.forEach(oldPages::set);
+    addEvictedSlots(indexes[lane], -indexes[lane].evictedCount);
     indexes[lane] =
         KeyIndex.createFor(
             keptSlots.length == 0 ? 0 : Math.max(keptSlots.length, 3 * (oldSlots.length / 4)));
@@ -244,6 +308,8 @@ final class WindowTable {
   }
 
   private void resetIndexes() {
+    store.evictedSlotCount -= evictedCount;
+    evictedCount = 0;
     store.denseKeyBytes -= denseKeys.getByteCount();
     indexes = new KeyIndex[] {new KeyIndex()};
     denseKeys = new DenseKeyCache();
@@ -319,6 +385,7 @@ final class WindowTable {
     if (slot != SlotStore.NO_SLOT) {
       long[] page = store.getPage(slot);
       index.freeSlot = (int) page[store.getOffset(slot)];
+      addEvictedSlots(index, -Math.min(1, index.evictedCount));
     } else {
       if ((index.nextSlot & store.slotMask) == 0) {
         if (indexes.length == 1 && pageCount == MAX_UNDIVIDED_PAGE_COUNT) {
@@ -332,7 +399,7 @@ final class WindowTable {
       store.reserveSlot(slot);
     }
     index.addSlot(store, hash, slot);
-    store.flags.setFlags(slot, 0);
+    store.flags.markAdded(slot);
     if (store.snapshot != null) {
       store.snapshot.excludeSlot(slot);
     }

@@ -98,6 +98,11 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public boolean awaitsDisk() {
+    return engine.awaitsDisk();
+  }
+
+  @Override
   public Map<String, StateStatistics> getStateStatistics() {
     return engine.getStateStatistics();
   }

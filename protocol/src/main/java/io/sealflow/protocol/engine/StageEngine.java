@@ -30,19 +30,31 @@ public interface StageEngine extends AutoCloseable {
    * @param spillDirectory for immutable spill files. The engine creates and closes them; the caller
    *     syncs them for a checkpoint, and deletes those that neither the engine nor a checkpoint
    *     uses.
+   * @param stateExecutors its listener must cause a {@link #maintainState}, and ends a wait for
+   *     {@link #awaitsDisk}
    */
   record Context(
       Emitter emitter,
       Disk spillDirectory,
       MemoryBudget memoryBudget,
-      CallbackPolicy callbackPolicy) {
+      CallbackPolicy callbackPolicy,
+      StateExecutors stateExecutors) {
+    /** Creates a context without background threads. */
+    public Context(
+        Emitter emitter,
+        Disk spillDirectory,
+        MemoryBudget memoryBudget,
+        CallbackPolicy callbackPolicy) {
+      this(emitter, spillDirectory, memoryBudget, callbackPolicy, StateExecutors.INLINE);
+    }
+
     /** Creates a context that does not limit callbacks. */
     public Context(Emitter emitter, Disk spillDirectory, MemoryBudget memoryBudget) {
       this(emitter, spillDirectory, memoryBudget, CallbackPolicy.UNLIMITED);
     }
 
     public Context withEmitter(Emitter newEmitter) {
-      return new Context(newEmitter, spillDirectory, memoryBudget, callbackPolicy);
+      return new Context(newEmitter, spillDirectory, memoryBudget, callbackPolicy, stateExecutors);
     }
   }
 
@@ -61,8 +73,9 @@ public interface StageEngine extends AutoCloseable {
   }
 
   /**
-   * Applies a slice of the accepted rows that wait because failed callbacks are slow to undo.
-   * Returns true when none remains. A flush, a step or a snapshot would apply them all at once.
+   * Applies a slice of the accepted rows that wait for their state, or because failed callbacks are
+   * slow to undo. Returns true when none remains. A flush, a step or a snapshot would apply them
+   * all at once.
    */
   default boolean applyQueuedRows() {
     return true;
@@ -126,6 +139,14 @@ public interface StageEngine extends AutoCloseable {
    * It may come between any two calls, except during a restore or a blocking snapshot.
    */
   default boolean maintainState() {
+    return false;
+  }
+
+  /**
+   * Returns whether rows and steps should wait for a task of the {@link Context#stateExecutors}.
+   * Until its end, a call would make no progress or would block.
+   */
+  default boolean awaitsDisk() {
     return false;
   }
 

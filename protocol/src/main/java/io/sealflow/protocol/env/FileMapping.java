@@ -12,8 +12,8 @@ public interface FileMapping extends AutoCloseable {
     return true;
   }
 
-  /** Starts to read the page at {@code position} into the page cache, and does not wait for it. */
-  default void prefetchPage(int position) {}
+  /** Starts to read a range into the page cache, and does not wait for it. */
+  default void prefetchPages(int position, int byteCount) {}
 
   @Override
   default void close() {}

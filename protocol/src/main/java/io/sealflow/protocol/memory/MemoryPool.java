@@ -64,9 +64,17 @@ public final class MemoryPool {
     }
   }
 
+  /**
+   * Returns the unreserved capacity, whatever the ancestors have. It admits a small use that a
+   * cache in a sibling pool, which fills the parent, must yield to.
+   */
+  public long getOwnFreeBytes() {
+    return capacityBytes - reservedBytes;
+  }
+
   /** Returns what this pool and its ancestors can grant. It is negative if one is overcommitted. */
   public long getFreeBytes() {
-    long freeBytes = capacityBytes - reservedBytes;
+    long freeBytes = getOwnFreeBytes();
     return parent == null ? freeBytes : Math.min(freeBytes, parent.getFreeBytes());
   }
 

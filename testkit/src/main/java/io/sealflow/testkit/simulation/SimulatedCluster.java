@@ -4,6 +4,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.node.NodeAssembly;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -33,6 +35,8 @@ final class SimulatedCluster {
   private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedCluster.class);
   private static final Duration SUPERVISION_PERIOD = Duration.ofMillis(300);
   private static final int CONTROLLER_COUNT = 3;
+  private static final double CACHE_MISS_PROBABILITY = 0.2;
+  private static final Duration MAX_TASK_DELAY = Duration.ofMillis(5);
 
   /**
    * A full journal passes one budget for each truncation. With less space for each producer, their
@@ -91,31 +95,41 @@ final class SimulatedCluster {
             : JournalSettings.SMALL;
     // One seed in three has the long periods and the early passes of a wide cluster.
     int peersPerTick = simulation.getSeed() % 3 == 0 ? 1 : FeedServer.DEFAULT_PEERS_PER_TICK;
+    // Every other seed prefetches its stored state, and waits for its background threads.
+    boolean hasSlowDevices = simulation.getSeed() % 2 == 0;
     LOGGER.debug("Nodes {} with {} and {}", specs, workerSettings, journalSettings);
     consensus.setConnectivity(
         nodeId ->
             isolationCounts.getOrDefault(nodeId, 0) == 0 && !minorityNodeIds.contains(nodeId));
     for (NodeSpec spec : specs) {
-      simulation.addNode(
-          spec,
-          context -> {
-            NodeAssembly assembly =
-                new NodeAssembly(
-                    context,
-                    new NodeAssembly.Configuration(
-                        specs,
-                        consensus::createMember,
-                        compiler,
-                        context.loop(),
-                        journalSettings,
-                        workerSettings,
-                        peersPerTick));
-            ClusterMetadata metadata = assembly.getMetadata();
-            metadata.addListener(change -> onMetadataChange.accept(metadata, change));
-            assemblies.put(spec.id(), assembly);
-          });
+      SimulatedNode node =
+          simulation.addNode(
+              spec,
+              context -> {
+                NodeAssembly assembly =
+                    new NodeAssembly(
+                        context,
+                        new NodeAssembly.Configuration(
+                            specs,
+                            consensus::createMember,
+                            compiler,
+                            hasSlowDevices ? createSlowExecutor(context.loop()) : context.loop(),
+                            journalSettings,
+                            workerSettings,
+                            peersPerTick));
+                ClusterMetadata metadata = assembly.getMetadata();
+                metadata.addListener(change -> onMetadataChange.accept(metadata, change));
+                assemblies.put(spec.id(), assembly);
+              });
+      node.getDisk().setCacheMissProbability(hasSlowDevices ? CACHE_MISS_PROBABILITY : 0);
     }
     superviseNodes();
+  }
+
+  /** Returns an executor whose tasks end after later work of the event loop, and in any order. */
+  private static Executor createSlowExecutor(EventLoop loop) {
+    return task ->
+        loop.schedule(Duration.ofNanos(loop.getRandom().nextLong(MAX_TASK_DELAY.toNanos())), task);
   }
 
   /** Returns whether each node has one role only. */

@@ -256,6 +256,7 @@ class PlannedExecutionTest {
       String text, int shardCount, String coordination, LocalPipeline.Settings settings) {
     CompiledPipeline compiled = compile(text, shardCount, coordination, settings);
     var node = new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
+    node.getDisk().setCacheMissProbability(0.1);
     return new Run(compiled, new LocalPipeline(compiled, node.getContext().disk(), settings));
   }
 

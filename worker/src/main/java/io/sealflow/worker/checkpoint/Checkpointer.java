@@ -3,7 +3,6 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
@@ -303,10 +302,8 @@ public final class Checkpointer {
     }
   }
 
-  /** Ignores the parent pool, which the state cache fills until it has to yield. */
   private boolean hasSnapshotMemory() {
-    MemoryPool pool = target.getCheckpointMemory().getPool();
-    return pool.getReservedBytes() + getSnapshotBufferBytes() <= pool.getCapacityBytes();
+    return getSnapshotBufferBytes() <= target.getCheckpointMemory().getPool().getOwnFreeBytes();
   }
 
   private long getSnapshotBufferBytes() {

@@ -45,6 +45,9 @@ public record ShardContext(
     /** The replica may have work to do. */
     void onReady();
 
+    /** A task on the files of the state has ended. */
+    default void onStateTaskDone() {}
+
     /** The replica has processed the version's whole input, and lacks output of an earlier run. */
     default void onOutputMissing() {}
 
