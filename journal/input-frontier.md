@@ -67,6 +67,9 @@ The directed tests passed before `simulate --poison` existed. Its first 900 seed
 | With one worker down, only one replica stopped | The other ran out of credit before the record, because nothing confirmed its rows |
 | `deploy --replace` never returned | The rebuild of a lone replica counted as progress |
 
+A further 450 seeds found one more wrong answer. A replay failed at a delivered record and moved a single skip to it, so the frontier covered a record that the replica had not
+processed. A second skip was then accepted, and that record was both delivered and reported. A failure of a record that already has a single skip now always gets a verification.
+
 A later seed had two replicas at different records and a third without a checkpoint. A correction needed two equal or three different stops, and now needs any two.
 
 ## Fusing custom components again

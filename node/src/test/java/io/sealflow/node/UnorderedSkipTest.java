@@ -76,6 +76,27 @@ class UnorderedSkipTest extends PoisonFixture {
     assertCounts(Placement.CONFLUENT, 6, 1);
   }
 
+  /** The replay fails at the delivered record, which takes the first skip from the second one. */
+  @Test
+  void secondSkipIsRefusedIfTheFirstHasMovedToADeliveredRecord() {
+    startProducer(Placement.CONFLUENT, 1);
+    sendIds(10, 0);
+    for (long id : List.of(4L, 6L, 8L, POISON_ID)) {
+      await(producer.send(List.of(0L, id)));
+      simulation.runFor(Duration.ofMillis(300));
+    }
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    sendIds(20, POISON_ID);
+    String recordId = getFirstAlarmRecordId();
+    await(admin.skipRecord(recordId));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> await(admin.skipRecord(recordId)))
+        .hasMessageContaining("may have been delivered");
+    assertThat(readColumn("subject.out", "number")).hasSize(5);
+    assertThat(readColumn("errors", "code")).hasSize(1);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"FOLD", "KEYED_FOLD", "CONFLUENT"})
   void skipAppliesToTheFailingOneOfEqualRecordsInABatch(Placement placement) {

@@ -298,7 +298,9 @@ public final class PoisonRecords {
       return createCommittedStop(failure, logs);
     }
     InputPoint current = run.getCompletedFrontier().toInputPoint();
-    if (!logs.isCoveredBy(failure.completed()) && !logs.isCoveredBy(current)) {
+    // This run may have used an earlier skip on an equal record that other runs have delivered.
+    if (skips.hasSingleSkip(failure)
+        || (!logs.isCoveredBy(failure.completed()) && !logs.isCoveredBy(current))) {
       return null;
     }
     if (switchPoint != null) {

@@ -88,6 +88,13 @@ final class Skips {
             <= matching.size();
   }
 
+  /** Returns whether each replica selects the record of a skip among those equal to the failed one. */
+  boolean hasSingleSkip(Failure failure) {
+    return decisions.stream()
+        .filter(decision -> decision.record().hasSameIdentity(failure.record()))
+        .anyMatch(decision -> decision.isSingleRecord() || failure.isUnorderedWrite());
+  }
+
   private long countUnusedSkips(Callback callback) {
     return findDecisions(callback).stream()
             .filter(decision -> isSingleSkip(decision, callback))
