@@ -1,5 +1,8 @@
 package io.sealflow.protocol.log;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -20,6 +23,9 @@ public record EntryDigests(
     int fieldCount,
     int inputRevision,
     long acknowledgedSequence) {
+  private static final VarHandle HASHES =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   public int getEventCount() {
     return hashes.length / Integer.BYTES;
   }
@@ -47,14 +53,45 @@ public record EntryDigests(
         && eventCount == getEventCount();
   }
 
+  /** Returns the increase of an {@link EventDigests} sum by {@code count} events. */
+  long sumDigests(int firstIndex, int count) {
+    int hash = 0;
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      hash += (int) HASHES.get(hashes, index * Integer.BYTES);
+    }
+    return ((long) hash << Integer.SIZE) + count;
+  }
+
+  /** Adds the events to {@code merger}, and runs {@code onRequest} before each request's. */
+  void addEvents(DigestMerger merger, Runnable onRequest) {
+    int eventIndex = 0;
+    int request = 0;
+    for (int index = 0; index < savedRanges.length; index += 2) {
+      long first = savedRanges[index];
+      for (long remaining = savedRanges[index + 1] - first + 1; remaining > 0; ) {
+        for (; request < requestStarts.length && requestStarts[request] <= first; request++) {
+          onRequest.run();
+        }
+        long length = request < requestStarts.length ? requestStarts[request] - first : remaining;
+        int count = (int) Math.min(remaining, length);
+        merger.addEvents(this, eventIndex, first, count);
+        eventIndex += count;
+        first += count;
+        remaining -= count;
+      }
+    }
+    if (request < requestStarts.length) {
+      onRequest.run();
+    }
+  }
+
   /** Writes one {@link EventDigests} point for each event, after the first {@code pointCount}. */
   void writePoints(long[] sequences, long[] sums, int pointCount) {
-    ByteBuffer input = ByteBuffer.wrap(hashes);
     long sum = pointCount == 0 ? 0 : sums[pointCount - 1];
     int point = pointCount;
     for (int index = 0; index < savedRanges.length; index += 2) {
       for (long offset = 0; offset <= savedRanges[index + 1] - savedRanges[index]; offset++) {
-        sum += ((long) input.getInt() << Integer.SIZE) | 1;
+        sum += sumDigests(point - pointCount, 1);
         sequences[point] = savedRanges[index] + offset;
         sums[point++] = sum;
       }

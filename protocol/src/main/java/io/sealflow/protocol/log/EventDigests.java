@@ -21,9 +21,6 @@ public record EventDigests(long[] sequences, long[] sums) {
   /** Up to this many points are all kept. The metadata holds them for each closed log. */
   private static final int MAX_EXACT_COUNT = 1024;
 
-  /** A merged range is at least this many times shorter than its distance from the nearer end. */
-  private static final int DISTANCE_PER_LENGTH = 16;
-
   /** The first points, which a producer that numbers from the start again hits. */
   private static final int LEADING_COUNT = 16;
 
@@ -62,7 +59,7 @@ public record EventDigests(long[] sequences, long[] sums) {
     System.arraycopy(later.sequences, 0, allSequences, size(), later.size());
     System.arraycopy(later.sums, 0, allSums, size(), later.size());
     EventDigests joined = new EventDigests(allSequences, allSums);
-    return count <= MAX_EXACT_COUNT ? joined : joined.mergeRanges(allSequences[count - 1]);
+    return count <= MAX_EXACT_COUNT ? joined : new DigestMerger(joined, allSequences[count - 1]).build();
   }
 
   /** Returns these points followed by one for each event of {@code entries}. */
@@ -94,30 +91,6 @@ public record EventDigests(long[] sequences, long[] sums) {
   EventDigests truncate() {
     int count = Math.min(size(), LEADING_COUNT);
     return new EventDigests(Arrays.copyOf(sequences, count), Arrays.copyOf(sums, count));
-  }
-
-  /** Merges ranges by their distance from the ends. */
-  EventDigests mergeRanges(long lastSequence) {
-    int[] keptIndexes = new int[size()];
-    int keptCount = Math.min(1, size());
-    for (int index = 1; index < size(); index++) {
-      long previous = sequences[keptIndexes[keptCount - 1]];
-      if (index == size() - 1
-          || sequences[index + 1] - previous
-              > Math.min(previous - sequences[0], lastSequence - sequences[index + 1])
-                  / DISTANCE_PER_LENGTH) {
-        keptIndexes[keptCount++] = index;
-      }
-    }
-    return selectPoints(keptIndexes, keptCount);
-  }
-
-  /** Returns the points at the first {@code count} of the ascending {@code indexes}. */
-  EventDigests selectPoints(int[] indexes, int count) {
-    EventDigests selected = new EventDigests(new long[count], new long[count]);
-    Arrays.setAll(selected.sequences, index -> sequences[indexes[index]]);
-    Arrays.setAll(selected.sums, index -> sums[indexes[index]]);
-    return selected;
   }
 
   /** Returns the union with {@code other}, which holds points of the same events. */

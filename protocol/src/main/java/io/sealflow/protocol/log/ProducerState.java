@@ -178,9 +178,9 @@ public record ProducerState(
     if (entryCount == 0) {
       return this;
     }
-    EventDigests points = digests.appendEntries(recentDigests.entries().subList(0, entryCount));
-    return withDigests(
-        points.mergeRanges(lastSequence), recentDigests.removeEntries(entryCount, points));
+    DigestMerger merger = new DigestMerger(digests, lastSequence);
+    RecentDigests remaining = recentDigests.removeEntries(entryCount, merger);
+    return withDigests(merger.build(), remaining);
   }
 
   private ProducerState withDigests(EventDigests merged, RecentDigests recent) {

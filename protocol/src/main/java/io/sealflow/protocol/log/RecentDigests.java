@@ -98,14 +98,14 @@ public record RecentDigests(
   /**
    * Removes the first {@code entryCount} entries, and keeps the digests of their requests.
    *
-   * @param points has a point for each event of those entries
+   * @param merger receives their events
    */
-  RecentDigests removeEntries(int entryCount, EventDigests points) {
+  RecentDigests removeEntries(int entryCount, DigestMerger merger) {
     List<EntryDigests> removed = entries.subList(0, entryCount);
     return new RecentDigests(
         List.copyOf(entries.subList(entryCount, entries.size())),
         eventCount - removed.stream().mapToInt(RecentDigests::getWeight).sum(),
-        requests.addRequests(removed, points),
+        requests.addRequests(removed, merger),
         schemaChanges);
   }
 

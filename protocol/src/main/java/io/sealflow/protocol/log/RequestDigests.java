@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import java.nio.LongBuffer;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.stream.LongStream;
  * only makes retries uncomparable.
  *
  * @param pages ascending; only the last one still changes
- * @param maxBytes the oldest pages are dropped beyond this size, down to {@link #MIN_PAGE_COUNT}
+ * @param maxBytes the oldest pages are dropped beyond this size when a page begins, down to {@link #MIN_PAGE_COUNT}
  */
 public record RequestDigests(List<Page> pages, int maxBytes) {
   public static final RequestDigests EMPTY = new RequestDigests(List.of(), 0);
@@ -88,22 +89,30 @@ public record RequestDigests(List<Page> pages, int maxBytes) {
     return createBounded(joined, maxBytes);
   }
 
-  /** Adds the point of {@code digests} before each request that starts in {@code entries}. */
-  RequestDigests addRequests(List<EntryDigests> entries, EventDigests digests) {
-    long knownSequence = getLastPage(pages).lastSequence;
-    int[] indexes =
-        entries.stream()
-            .flatMapToLong(entry -> Arrays.stream(entry.requestStarts()))
-            .mapToInt(start -> digests.findRange(start) - 1)
-            .toArray();
-    int pointCount = 0;
-    for (int index : indexes) {
-      if (digests.getSequence(index) > knownSequence) {
-        knownSequence = digests.getSequence(index);
-        indexes[pointCount++] = index;
-      }
+  /** Adds {@code entries} to {@code merger}, and returns these with the point before each request. */
+  RequestDigests addRequests(List<EntryDigests> entries, DigestMerger merger) {
+    int maxCount = 0;
+    for (EntryDigests entry : entries) {
+      maxCount += entry.requestStarts().length;
     }
-    return pointCount == 0 ? this : appendPoints(digests.selectPoints(indexes, pointCount));
+    LongBuffer sequences = LongBuffer.allocate(maxCount);
+    LongBuffer sums = LongBuffer.allocate(maxCount);
+    long knownSequence = getLastPage(pages).lastSequence;
+    Runnable addPoint =
+        () -> {
+          int index = sequences.position() - 1;
+          if (merger.getSequence() > (index < 0 ? knownSequence : sequences.get(index))) {
+            sequences.put(merger.getSequence());
+            sums.put(merger.getSum());
+          }
+        };
+    entries.forEach(entry -> entry.addEvents(merger, addPoint));
+    int count = sequences.position();
+    return count == 0
+        ? this
+        : appendPoints(
+            new EventDigests(
+                Arrays.copyOf(sequences.array(), count), Arrays.copyOf(sums.array(), count)));
   }
 
   EventDigests decodePoints() {
@@ -141,7 +150,10 @@ public record RequestDigests(List<Page> pages, int maxBytes) {
       joined.set(joined.size() - 1, last.appendPoints(points, index, endIndex));
       index = endIndex;
     }
-    return createBounded(joined, maxBytes);
+    // Counting the bytes reads every page, so that waits for a new one.
+    return joined.size() == pages.size()
+        ? new RequestDigests(List.copyOf(joined), maxBytes)
+        : createBounded(joined, maxBytes);
   }
 
   private static Page getLastPage(List<Page> pages) {
