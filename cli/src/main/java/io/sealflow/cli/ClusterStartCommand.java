@@ -52,6 +52,12 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "A setting of a new cluster, such as memory=1GiB.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--no-share-processes",
+      description =
+          "In a new cluster, give each node its own process. Default: a zone's workers share one, and its ingest nodes another.")
+  private boolean separatesProcesses;
+
   @Option(names = "--foreground", description = "Stay running, and stop the nodes on exit.")
   private boolean isForeground;
 
@@ -83,11 +89,23 @@ final class ClusterStartCommand implements Callable<Integer> {
       command.getErr().println("Creating a cluster in " + path + "...");
       return LocalCluster.start(
           path,
-          new ClusterLayout(controllerCount, ingestCount, workerCount, gatewayCount, settings));
+          new ClusterLayout(
+              controllerCount,
+              ingestCount,
+              workerCount,
+              gatewayCount,
+              settings,
+              separatesProcesses ? ClusterLayout.Sharing.NONE : ClusterLayout.Sharing.PROCESSES));
     }
     ClusterFile cluster = ClusterFile.read(path);
     for (String option :
-        List.of("--controllers", "--ingest", "--workers", "--gateways", "--setting")) {
+        List.of(
+            "--controllers",
+            "--ingest",
+            "--workers",
+            "--gateways",
+            "--setting",
+            "--no-share-processes")) {
       if (command.getParseResult().hasMatchedOption(option)) {
         throw new CommandException(
             ExitStatus.USAGE,

@@ -11,11 +11,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs one node in the foreground, for a service manager. */
-@Command(name = "node", description = "Runs one node of a cluster file in this process.")
+@Command(
+    name = "node",
+    description = "Runs a node of a cluster file, and those that share its process.")
 final class NodeCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(paramLabel = "NAME", description = "The node's name in the cluster file.")
+  @Parameters(paramLabel = "NAME", description = "The name of a node or of a process.")
   private String nodeName = "";
 
   /** The launcher script asks for the options first, because they depend on the node's roles. */

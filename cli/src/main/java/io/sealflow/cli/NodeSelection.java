@@ -13,14 +13,18 @@ final class NodeSelection {
       names = "--node",
       paramLabel = "NAME",
       split = ",",
-      description = "Only these nodes. Default: all whose host is this machine.")
+      description =
+          "Only these nodes, and those that share their processes. Default: all whose host is this machine.")
   private List<String> nodeNames = new ArrayList<>();
 
   List<NodeSpec> selectNodes(ClusterFile cluster) {
     List<NodeSpec> nodes =
         nodeNames.isEmpty()
             ? HostNodes.findLocalNodes(cluster)
-            : nodeNames.stream().distinct().map(name -> HostNodes.getNode(cluster, name)).toList();
+            : nodeNames.stream()
+                .flatMap(name -> HostNodes.getProcessNodes(cluster, name).stream())
+                .distinct()
+                .toList();
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException(
           "no node of " + cluster.path() + " has this machine as its host; name one with --node");

@@ -16,7 +16,6 @@ import java.util.TreeMap;
  * the first three ingest nodes are also sequencers.
  *
  * @param settings entries of the cluster file's {@code settings}, such as {@code memory: 1GiB}
- * @param sharesNodes whether the n-th node has every role whose count is at least n
  */
 public record ClusterLayout(
     int controllerCount,
@@ -24,7 +23,17 @@ public record ClusterLayout(
     int workerCount,
     int gatewayCount,
     Map<String, String> settings,
-    boolean sharesNodes) {
+    Sharing sharing) {
+  /** What the roles have in common. */
+  public enum Sharing {
+    /** Each node has its own process. */
+    NONE,
+    /** The workers of a zone share a process, and its ingest nodes another. */
+    PROCESSES,
+    /** The n-th node has every role whose count is at least n. */
+    NODES
+  }
+
   /** Three controllers, three ingest nodes and three workers. */
   public static final ClusterLayout DEFAULT = new ClusterLayout(3, 3, 3);
 
@@ -44,7 +53,7 @@ public record ClusterLayout(
       int workerCount,
       int gatewayCount,
       Map<String, String> settings) {
-    this(controllerCount, ingestCount, workerCount, gatewayCount, settings, false);
+    this(controllerCount, ingestCount, workerCount, gatewayCount, settings, Sharing.NONE);
   }
 
   public ClusterLayout(int controllerCount, int ingestCount, int workerCount) {
@@ -65,8 +74,12 @@ public record ClusterLayout(
 
   /** Returns this layout with fewer processes, which start sooner on few cores. */
   public ClusterLayout withSharedNodes() {
+    return withSharing(Sharing.NODES);
+  }
+
+  public ClusterLayout withSharing(Sharing newSharing) {
     return new ClusterLayout(
-        controllerCount, ingestCount, workerCount, gatewayCount, settings, true);
+        controllerCount, ingestCount, workerCount, gatewayCount, settings, newSharing);
   }
 
   /**
@@ -80,10 +93,15 @@ public record ClusterLayout(
         "-XX:TieredStopAtLevel=1",
         (first, second) -> first + " " + second);
     return new ClusterLayout(
-        controllerCount, ingestCount, workerCount, gatewayCount, changed, sharesNodes);
+        controllerCount, ingestCount, workerCount, gatewayCount, changed, sharing);
   }
 
   private void addNodes(List<NodeSpec> nodes, NodeRole role, int count, Iterator<Integer> ports) {
+    boolean sharesNodes = sharing == Sharing.NODES;
+    boolean sharesProcesses =
+        sharing == Sharing.PROCESSES
+            && count > ZONE_COUNT
+            && (role == NodeRole.WORKER || role == NodeRole.INGEST);
     for (int index = 0; index < count; index++) {
       Set<NodeRole> roles = EnumSet.of(role);
       if (role == NodeRole.INGEST && index < ZONE_COUNT) {
@@ -98,9 +116,17 @@ public record ClusterLayout(
       String name =
           (sharesNodes ? "node" : role.name().toLowerCase(Locale.ROOT)) + "-" + (index + 1);
       String zone = "zone-" + (index % ZONE_COUNT + 1);
+      String process = sharesProcesses ? zone + "-" + role.name().toLowerCase(Locale.ROOT) : name;
       nodes.add(
           new NodeSpec(
-              nodes.size() + 1, name, zone, "127.0.0.1", ports.next(), ports.next(), roles));
+              nodes.size() + 1,
+              name,
+              zone,
+              "127.0.0.1",
+              ports.next(),
+              ports.next(),
+              roles,
+              process));
     }
   }
 }

@@ -33,7 +33,14 @@ final class HeapMonitor {
           .toList();
   private final CollectionSchedule schedule =
       new CollectionSchedule(new SplittableRandom(), System.nanoTime());
+  private final long workerCount;
+  private long dropCount;
   private boolean hasWarned;
+
+  /** Creates the monitor of a process, whose event loops may all call it. */
+  HeapMonitor(long workerCount) {
+    this.workerCount = workerCount;
+  }
 
   /** Returns the share of the old generation that was in use after its last collection. */
   double getLiveRatio() {
@@ -50,9 +57,10 @@ final class HeapMonitor {
   /**
    * Collects now, when little is live, so that a restore reuses the pages of the state that it
    * replaces. New pages would double the resident memory, and their faults would slow the restore.
+   * It waits until each worker has called it.
    */
-  void collectDroppedState() {
-    if (getUsedBytes() >= MIN_DROPPED_BYTES) {
+  synchronized void collectDroppedState() {
+    if (++dropCount % workerCount == 0 && getUsedBytes() >= MIN_DROPPED_BYTES) {
       collectGarbage();
     }
   }
@@ -66,7 +74,7 @@ final class HeapMonitor {
     schedule.recordCollection(System.nanoTime());
   }
 
-  void checkUsage() {
+  synchronized void checkUsage() {
     boolean isFillingUp =
         getLiveRatio() < WARNING_RATIO
             && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO;

@@ -43,6 +43,18 @@ public final class HostNodes {
                             cluster.nodes().stream().map(NodeSpec::name).toList())));
   }
 
+  /**
+   * Returns the nodes of the process {@code name}, or of the one that runs the node {@code name}.
+   */
+  public static List<NodeSpec> getProcessNodes(ClusterFile cluster, String name) {
+    NodeSpec member =
+        cluster.nodes().stream()
+            .filter(node -> node.process().equals(name))
+            .findFirst()
+            .orElseGet(() -> getNode(cluster, name));
+    return cluster.nodes().stream().filter(member::sharesProcess).toList();
+  }
+
   /** Returns whether a process has locked the node's data directory. */
   public static boolean isRunning(ClusterFile cluster, NodeSpec node) {
     return NodeSettings.parse(cluster).getDataDirectory(node).isLocked();

@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The node processes of a cluster on this host. They end when it is closed or when this process
- * ends, even by SIGKILL. All methods may be called from any thread.
+ * ends, even by SIGKILL. A signal or a restart reaches all nodes of a process. All methods may be
+ * called from any thread.
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
@@ -27,13 +29,18 @@ public final class LocalCluster implements AutoCloseable {
   private static final int MAX_START_ATTEMPTS = 3;
 
   private final ClusterFile cluster;
-  private final Map<Integer, NodeProcess> processes = new LinkedHashMap<>();
+  private final Map<Integer, NodeSpec> nodesById = new LinkedHashMap<>();
+  private final Map<String, NodeProcess> processes = new LinkedHashMap<>();
   private final Thread shutdownHook = new Thread(this::stopProcesses, "stop-cluster");
 
   private LocalCluster(ClusterFile cluster, List<NodeSpec> nodes) {
     this.cluster = cluster;
     int localNodeCount = Math.max(nodes.size(), HostNodes.findLocalNodes(cluster).size());
-    nodes.forEach(node -> processes.put(node.id(), new NodeProcess(cluster, node, localNodeCount)));
+    for (NodeSpec node : nodes) {
+      nodesById.put(node.id(), node);
+      processes.computeIfAbsent(
+          node.process(), _ -> new NodeProcess(cluster, node, localNodeCount));
+    }
   }
 
   /**
@@ -105,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public List<NodeSpec> getNodes() {
-    return processes.values().stream().map(NodeProcess::getSpec).toList();
+    return List.copyOf(nodesById.values());
   }
 
   public List<NodeSpec> getNodes(NodeRole role) {
@@ -167,9 +174,9 @@ public final class LocalCluster implements AutoCloseable {
     DirectoryTrees.copy(getSnapshotDirectory(nodeId), getDataDirectory(nodeId));
   }
 
-  /** Returns the user and system time of all of the node's starts. */
+  /** Returns the user and system time of all starts, divided among the nodes of the process. */
   public Duration getCpuTime(int nodeId) {
-    return getProcess(nodeId).getCpuTime();
+    return getProcess(nodeId).getCpuTime().dividedBy(getProcess(nodeId).getNodeCount());
   }
 
   public Path getLogFile(int nodeId) {
@@ -177,7 +184,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Path getDataDirectory(int nodeId) {
-    return getProcess(nodeId).getDataDirectory().getPath();
+    return NodeSettings.parse(cluster).getDataDirectory(getNode(nodeId)).getPath();
   }
 
   /**
@@ -189,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every running node has joined the cluster since its latest start. */
   public void waitUntilReady() {
-    Duration timeout = START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(processes.size()));
+    Duration timeout = START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodesById.size()));
     if (!Polling.waitUntil(() -> findUnreadyNodeNames().isEmpty(), timeout)) {
       throw new ClusterException(
           "the nodes %s have not joined the cluster within %d s; their logs are in %s"
@@ -227,7 +234,7 @@ public final class LocalCluster implements AutoCloseable {
     List<String> names =
         processes.values().stream()
             .filter(process -> process.isRunning() && !process.isReady())
-            .map(process -> process.getSpec().name())
+            .map(NodeProcess::getName)
             .toList();
     checkRunning();
     return names;
@@ -239,11 +246,15 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private NodeProcess getProcess(int nodeId) {
-    NodeProcess process = processes.get(nodeId);
-    if (process == null) {
-      throw new IllegalArgumentException("nodeId " + nodeId + " is not in " + processes.keySet());
+    return Objects.requireNonNull(processes.get(getNode(nodeId).process()));
+  }
+
+  private NodeSpec getNode(int nodeId) {
+    NodeSpec node = nodesById.get(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("nodeId " + nodeId + " is not in " + nodesById.keySet());
     }
-    return process;
+    return node;
   }
 
   private static void createDirectory(Path directory) {

@@ -11,7 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
-/** Builds the command line of a node's JVM. */
+/** Builds the command line of a JVM that runs one or more nodes. */
 public final class NodeJvm {
   private static final long MIN_DEFAULT_HEAP_BYTES = 192L << 20;
   private static final long MAX_DEFAULT_HEAP_BYTES = 16L << 30;
@@ -19,6 +19,11 @@ public final class NodeJvm {
 
   /** Large enough that the rows which wait for a seal step die before they are promoted. */
   private static final long MAX_WORKER_YOUNG_BYTES = 256L << 20;
+
+  /**
+   * A serial collection stops all loops for the survivors of all, so its cost grows as the square.
+   */
+  private static final int MAX_SERIAL_NODE_COUNT = 4;
 
   private static final double DEFAULT_MEMORY_FRACTION = 0.6;
 
@@ -62,20 +67,22 @@ public final class NodeJvm {
   private NodeJvm() {}
 
   /**
-   * Returns the options of a node that a service manager starts. A heap limit of the calling JVM
+   * Returns the options of a process that a service manager starts. A heap limit of the calling JVM
    * overrides the cluster file's.
    */
-  public static List<String> createServiceOptions(ClusterFile cluster, String nodeName) {
+  public static List<String> createServiceOptions(ClusterFile cluster, String name) {
     NodeSettings settings = NodeSettings.parse(cluster);
+    List<NodeSpec> nodes = HostNodes.getProcessNodes(cluster, name);
     long heapBytes =
         findOwnOptions("-Xmx").isEmpty()
-            ? getHeapBytes(settings, Math.max(1, HostNodes.findLocalNodes(cluster).size()))
+            ? nodes.size()
+                * getHeapBytes(settings, Math.max(1, HostNodes.findLocalNodes(cluster).size()))
             : Runtime.getRuntime().maxMemory();
-    return createOptions(settings, HostNodes.getNode(cluster, nodeName), heapBytes);
+    return createOptions(settings, nodes, heapBytes);
   }
 
   /**
-   * Returns the command.
+   * Returns the command for the process of {@code node}.
    *
    * @param localNodeCount the number of nodes that share this machine's memory
    */
@@ -84,25 +91,29 @@ public final class NodeJvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(findOwnOptions("-XX:AOTCache="));
-    command.addAll(createOptions(settings, node, getHeapBytes(settings, localNodeCount)));
+    List<NodeSpec> nodes = HostNodes.getProcessNodes(cluster, node.process());
+    command.addAll(
+        createOptions(settings, nodes, nodes.size() * getHeapBytes(settings, localNodeCount)));
     Collections.addAll(
         command,
         "-cp",
         System.getProperty("java.class.path"),
         NodeMain.class.getName(),
         cluster.path().toString(),
-        node.name());
+        node.process());
     return command;
   }
 
-  private static List<String> createOptions(NodeSettings settings, NodeSpec node, long heapBytes) {
+  private static List<String> createOptions(
+      NodeSettings settings, List<NodeSpec> nodes, long heapBytes) {
+    List<NodeRole> roles = nodes.stream().flatMap(node -> node.roles().stream()).toList();
     // A sequencer handles offsets, not rows, so it does not change a controller's needs.
     boolean isControllerOnly =
-        node.roles().contains(NodeRole.CONTROLLER)
-            && Set.of(NodeRole.CONTROLLER, NodeRole.SEQUENCER).containsAll(node.roles());
-    long maxYoungBytes =
-        node.roles().contains(NodeRole.WORKER) ? MAX_WORKER_YOUNG_BYTES : MAX_YOUNG_BYTES;
-    long youngBytes = Math.min(heapBytes / 4, maxYoungBytes / (isControllerOnly ? 4 : 1));
+        roles.contains(NodeRole.CONTROLLER)
+            && Set.of(NodeRole.CONTROLLER, NodeRole.SEQUENCER).containsAll(roles);
+    long maxYoungBytes = roles.contains(NodeRole.WORKER) ? MAX_WORKER_YOUNG_BYTES : MAX_YOUNG_BYTES;
+    long youngBytes =
+        Math.min(heapBytes / 4, maxYoungBytes * (nodes.size() + 1) / (isControllerOnly ? 8 : 2));
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
@@ -110,8 +121,8 @@ public final class NodeJvm {
         "--sun-misc-unsafe-memory-access=allow",
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
         // A node is one busy thread, so it is sized alike on a machine of any core count.
-        "-XX:ActiveProcessorCount=2",
-        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=" + Math.max(2, nodes.size()),
+        nodes.size() <= MAX_SERIAL_NODE_COUNT ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
         // A full collection would otherwise keep garbage of up to 5% of the old generation's size.
         "-XX:MarkSweepDeadRatio=0",
         "-XX:+UseCompactObjectHeaders",
@@ -121,23 +132,26 @@ public final class NodeJvm {
         "-Xmx" + heapBytes,
         // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
         "-Xms"
-            + (node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST)
+            + (roles.contains(NodeRole.WORKER) || roles.contains(NodeRole.INGEST)
                 ? heapBytes
                 : 2 * youngBytes),
         "-Xmn" + youngBytes);
     // A worker survives the error in a component's callback, and halts by itself on any other.
-    if (!node.roles().contains(NodeRole.WORKER)) {
+    if (!roles.contains(NodeRole.WORKER)) {
       options.addAll(OUT_OF_MEMORY_OPTIONS);
     }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(isControllerOnly ? CONTROLLER_COMPILER_OPTIONS : DATA_NODE_COMPILER_OPTIONS);
-    if (node.roles().contains(NodeRole.INGEST)) {
+    if (roles.contains(NodeRole.INGEST)) {
       // The JVM would generate a class for each field's accessor on its 128th call. A new plan
       // makes
       // all ingest nodes do that at once, which delays acknowledgements by 40 ms.
       options.add("-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
+    }
+    if (nodes.size() > 1) {
+      options.add("-Dorg.slf4j.simpleLogger.showThreadName=true");
     }
     options.addAll(settings.javaOptions());
     return options;

@@ -13,7 +13,7 @@ public final class NodeMain {
 
   private NodeMain() {}
 
-  /** Takes the cluster file and the node's name. */
+  /** Takes the cluster file and the process's name. */
   public static void main(String[] arguments) {
     NodeServer.configureLogging();
     Thread.ofPlatform().name("launcher-monitor").daemon().start(NodeMain::monitorLauncher);

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The successive processes of one node of a {@link LocalCluster}. */
+/** The successive processes of one JVM's nodes in a {@link LocalCluster}. */
 final class NodeProcess {
   /** A session of its own keeps the terminal's signals from a node that will be detached. */
   private static final String START_SCRIPT = "trap '' INT HUP; exec $(command -v setsid) \"$@\"";
@@ -29,9 +29,9 @@ final class NodeProcess {
   private static final String HALF_SPEED_SCRIPT =
       "trap '' INT HUP; echo; while kill -STOP $0; read -t 0.01; kill -CONT $0; read -t 0.01; (($? > 128)); do :; done";
 
-  private final NodeSpec spec;
+  private final List<NodeSpec> nodes;
   private final List<String> command;
-  private final DataDirectory dataDirectory;
+  private final NodeSettings settings;
   private final Path logFile;
   private @Nullable Process process;
   private @Nullable Process pauser;
@@ -40,19 +40,19 @@ final class NodeProcess {
   private long logStartPosition;
 
   NodeProcess(ClusterFile cluster, NodeSpec spec, int localNodeCount) {
-    this.spec = spec;
+    nodes = HostNodes.getProcessNodes(cluster, spec.process());
     command = new ArrayList<>(List.of("sh", "-c", START_SCRIPT, "sh"));
     command.addAll(NodeJvm.createCommand(cluster, spec, localNodeCount));
-    dataDirectory = NodeSettings.parse(cluster).getDataDirectory(spec);
-    logFile = cluster.path().resolveSibling("logs").resolve(spec.name() + ".log");
+    settings = NodeSettings.parse(cluster);
+    logFile = cluster.path().resolveSibling("logs").resolve(spec.process() + ".log");
   }
 
-  NodeSpec getSpec() {
-    return spec;
+  String getName() {
+    return nodes.getFirst().process();
   }
 
-  DataDirectory getDataDirectory() {
-    return dataDirectory;
+  int getNodeCount() {
+    return nodes.size();
   }
 
   Path getLogFile() {
@@ -80,7 +80,8 @@ final class NodeProcess {
   }
 
   synchronized boolean isReady() {
-    return isRunning() && dataDirectory.isReady(getProcessId());
+    return isRunning()
+        && nodes.stream().allMatch(node -> settings.getDataDirectory(node).isReady(getProcessId()));
   }
 
   synchronized long getProcessId() {
@@ -164,7 +165,7 @@ final class NodeProcess {
     if (process != null && !process.isAlive()) {
       throw new ClusterException(
           "node %s exited with status %d: %s (log: %s)"
-              .formatted(spec.name(), process.exitValue(), readFailureReason(), logFile));
+              .formatted(getName(), process.exitValue(), readFailureReason(), logFile));
     }
   }
 
@@ -183,7 +184,7 @@ final class NodeProcess {
 
   private Process getProcess() {
     if (process == null) {
-      throw new IllegalStateException("node " + spec.name() + " is not running");
+      throw new IllegalStateException("node " + getName() + " is not running");
     }
     return process;
   }

@@ -43,7 +43,7 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Runs one node in this process, on real sockets and files. Any failure halts the process. */
+/** Runs a node in this process, on real sockets and files. Any failure halts the process. */
 public final class NodeServer {
   private static final Duration READINESS_POLL_DELAY = Duration.ofMillis(20);
   private static final Duration HEAP_CHECK_PERIOD = Duration.ofSeconds(1);
@@ -66,12 +66,18 @@ public final class NodeServer {
   private final NodeSpec node;
   private final NodeSettings settings;
   private final DataDirectory directory;
-  private final NettyEventLoop loop = new NettyEventLoop("node", NodeServer::haltProcess);
+  private final NettyEventLoop loop;
+  private final int processNodeCount;
   private final NodeMetrics metrics = new NodeMetrics();
-  private final HeapMonitor heapMonitor = new HeapMonitor();
+  private final HeapMonitor heapMonitor;
   private @Nullable NodeAssembly assembly;
 
-  private NodeServer(ClusterFile cluster, NodeSpec node) {
+  private NodeServer(
+      ClusterFile cluster, NodeSpec node, int processNodeCount, HeapMonitor heapMonitor) {
+    this.processNodeCount = processNodeCount;
+    this.heapMonitor = heapMonitor;
+    loop =
+        new NettyEventLoop(processNodeCount == 1 ? "node" : node.name(), NodeServer::haltProcess);
     this.cluster = cluster;
     this.node = node;
     settings = NodeSettings.parse(cluster);
@@ -84,13 +90,32 @@ public final class NodeServer {
     properties.putIfAbsent("org.slf4j.simpleLogger.log.io.sealflow", "info");
   }
 
-  /** Runs the node {@code nodeName} until the process ends. Throws only if it cannot start. */
-  public static void run(ClusterFile cluster, String nodeName)
+  /**
+   * Runs the nodes of the process or node {@code name}, each on its own event loop, until the
+   * process ends. Throws only if one cannot start.
+   */
+  public static void run(ClusterFile cluster, String name)
       throws IOException, InterruptedException {
     JdkRelease.requireSupportedVersion(Runtime.version());
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-    NodeServer server = new NodeServer(cluster, HostNodes.getNode(cluster, nodeName));
-    server.start();
+    List<NodeSpec> nodes = HostNodes.getProcessNodes(cluster, name);
+    HeapMonitor heapMonitor = new HeapMonitor(nodes.size());
+    List<NodeServer> servers =
+        nodes.stream()
+            .map(node -> new NodeServer(cluster, node, nodes.size(), heapMonitor))
+            .toList();
+    Credential credential = Credential.read(cluster.getCredentialFile("node"));
+    long restoredBytes = 0;
+    for (NodeServer server : servers) {
+      server.directory.claim(credential.getClusterId(), server.node.id());
+      restoredBytes += RestoreEstimate.estimateHeapBytes(server.directory.getPath());
+    }
+    if (nodes.stream().anyMatch(NodeServer::holdsData)) {
+      HeapPrefaulter.startThread(restoredBytes);
+    }
+    for (NodeServer server : servers) {
+      server.start(credential);
+    }
     Thread.currentThread().join();
   }
 
@@ -109,12 +134,11 @@ public final class NodeServer {
     }
   }
 
-  private void start() throws IOException {
-    Credential credential = Credential.read(cluster.getCredentialFile("node"));
-    directory.claim(credential.getClusterId(), node.id());
-    if (node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST)) {
-      HeapPrefaulter.startThread(RestoreEstimate.estimateHeapBytes(directory.getPath()));
-    }
+  private static boolean holdsData(NodeSpec node) {
+    return node.roles().contains(NodeRole.WORKER) || node.roles().contains(NodeRole.INGEST);
+  }
+
+  private void start(Credential credential) throws IOException {
     CredentialGuard guard = new CredentialGuard(cluster, credential, directory.getPath());
     NettyNetwork network =
         NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations());
@@ -139,7 +163,9 @@ public final class NodeServer {
             this::compilePipeline,
             backgroundThreads,
             JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
-            WorkerSettings.DEFAULT.withCallbackTimeout(settings.callbackTimeout()),
+            WorkerSettings.DEFAULT
+                .shareMemory(processNodeCount)
+                .withCallbackTimeout(settings.callbackTimeout()),
             FeedServer.DEFAULT_PEERS_PER_TICK,
             settings.upgradesRules()
                 ? new CurrentRulesPlanner(backgroundThreads)

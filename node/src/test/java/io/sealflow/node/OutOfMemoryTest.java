@@ -21,7 +21,7 @@ class OutOfMemoryTest {
     public static void main(String[] arguments) {
       Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeServer.haltProcess(failure));
       NodeServer.configureLogging();
-      HeapMonitor monitor = new HeapMonitor();
+      HeapMonitor monitor = new HeapMonitor(1);
       while (STATE.add(new byte[1 << 16])) {
         monitor.checkUsage();
       }
@@ -33,7 +33,7 @@ class OutOfMemoryTest {
     private SlowlyGrowingState() {}
 
     public static void main(String[] arguments) {
-      HeapMonitor monitor = new HeapMonitor();
+      HeapMonitor monitor = new HeapMonitor(1);
       List<byte[]> state = new ArrayList<>();
       while (monitor.getLiveRatio() < 0.8) {
         state.add(new byte[1 << 16]);

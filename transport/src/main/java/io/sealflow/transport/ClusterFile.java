@@ -96,6 +96,9 @@ public record ClusterFile(Path path, List<NodeSpec> nodes, Map<String, String> s
     values.put(
         "roles",
         node.roles().stream().sorted().map(role -> role.name().toLowerCase(Locale.ROOT)).toList());
+    if (!node.process().equals(node.name())) {
+      values.put("process", node.process());
+    }
     return values;
   }
 }

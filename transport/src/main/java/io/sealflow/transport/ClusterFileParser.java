@@ -20,7 +20,17 @@ final class ClusterFileParser {
   private static final int MAX_VALUE_COUNT = 1_000_000;
   private static final int MAX_PORT = 65_535;
   private static final List<String> NODE_KEYS =
-      List.of("id", "name", "zone", "host", "port", "http_port", "roles");
+      List.of(
+          "id",
+          "name",
+          "zone",
+          "host",
+          "port",
+          "http_port",
+          "roles",
+          "process",
+          "ingest_count",
+          "worker_count");
   private static final List<String> ROLE_NAMES =
       Arrays.stream(NodeRole.values()).map(role -> role.name().toLowerCase(Locale.ROOT)).toList();
 
@@ -36,9 +46,18 @@ final class ClusterFileParser {
       throw new IllegalArgumentException(ClusterFile.ENCRYPT_LOOPBACK + " must be true or false");
     }
     List<NodeSpec> nodes = new ArrayList<>();
+    List<?> entries = requireList(root.get("nodes"), "nodes");
+    for (int index = 0; index < entries.size(); index++) {
+      String location = "nodes[" + index + "]";
+      Map<String, Object> values = requireMap(entries.get(index), location, NODE_KEYS);
+      nodes.addAll(
+          MachineEntries.expandEntry(
+              parseNode(values, location),
+              parseCount(values, "ingest_count", location),
+              parseCount(values, "worker_count", location)));
+    }
     Set<String> usedValues = new HashSet<>();
-    for (Object entry : requireList(root.get("nodes"), "nodes")) {
-      NodeSpec node = parseNode(entry, "nodes[" + nodes.size() + "]");
+    for (NodeSpec node : nodes) {
       for (String value :
           List.of(
               "id " + node.id(),
@@ -49,8 +68,8 @@ final class ClusterFileParser {
           throw new IllegalArgumentException("the " + value + " is used twice");
         }
       }
-      nodes.add(node);
     }
+    MachineEntries.checkProcesses(nodes);
     return new ClusterFile(path, nodes, settings);
   }
 
@@ -72,15 +91,26 @@ final class ClusterFileParser {
     }
   }
 
-  private static NodeSpec parseNode(@Nullable Object entry, String location) {
-    Map<String, Object> values = requireMap(entry, location, NODE_KEYS);
-    int id = requireInteger(values.get("id"), location + ".id", 0, Integer.MAX_VALUE - 1);
-    int port = requireInteger(values.get("port"), location + ".port", 1, MAX_PORT);
-    String name = values.getOrDefault("name", "node-" + id).toString();
+  /** Returns 0 if the key is absent. */
+  private static int parseCount(Map<String, Object> values, String key, String location) {
+    return values.containsKey(key)
+        ? requireInteger(values.get(key), location + "." + key, 1, MachineEntries.MAX_COUNT)
+        : 0;
+  }
+
+  private static String requireName(Object value, String location) {
+    String name = value.toString();
     if (!name.matches("\\w[\\w.-]*")) {
       throw new IllegalArgumentException(
-          location + ".name '" + name + "' may hold only letters, digits, '_', '.' and '-'");
+          location + " '" + name + "' may hold only letters, digits, '_', '.' and '-'");
     }
+    return name;
+  }
+
+  private static NodeSpec parseNode(Map<String, Object> values, String location) {
+    int id = requireInteger(values.get("id"), location + ".id", 0, Integer.MAX_VALUE - 1);
+    int port = requireInteger(values.get("port"), location + ".port", 1, MAX_PORT);
+    String name = requireName(values.getOrDefault("name", "node-" + id), location + ".name");
     if (!values.containsKey("zone")) {
       throw new IllegalArgumentException(location + " has no zone");
     }
@@ -100,7 +130,8 @@ final class ClusterFileParser {
         port,
         requireInteger(
             values.getOrDefault("http_port", port + 1), location + ".http_port", 1, MAX_PORT),
-        roles);
+        roles,
+        requireName(values.getOrDefault("process", name), location + ".process"));
   }
 
   /** Returns the entries that have a value. An empty {@code knownKeys} permits every key. */

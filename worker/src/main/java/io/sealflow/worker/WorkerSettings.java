@@ -70,6 +70,17 @@ public record WorkerSettings(
         CallbackPolicy.DEFAULT_TIMEOUT);
   }
 
+  /** Returns the settings of one of {@code workerCount} workers in a process. */
+  public WorkerSettings shareMemory(int workerCount) {
+    return new WorkerSettings(
+        memoryBudgetBytes / workerCount,
+        checkpointInterval,
+        orderBufferBytes,
+        maxPendingRows,
+        diskReserveBytes,
+        callbackTimeout);
+  }
+
   public WorkerSettings withCallbackTimeout(Duration timeout) {
     return new WorkerSettings(
         memoryBudgetBytes,

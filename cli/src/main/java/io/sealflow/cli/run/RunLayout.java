@@ -40,7 +40,7 @@ public record RunLayout(long inputBytes, int fileCount, int stageCount, int core
       return layout.withSharedNodes().withoutOptimizingCompiler();
     }
     if (coreCount > MAX_CORES_OF_SHARED_NODES) {
-      return layout;
+      return layout.withSharing(ClusterLayout.Sharing.PROCESSES);
     }
     // On few cores, the compiler takes its time from the pipeline.
     return inputBytes * stageCount < STAGE_INPUT_BYTES_PER_SHARD

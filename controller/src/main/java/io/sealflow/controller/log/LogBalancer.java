@@ -175,6 +175,7 @@ final class LogBalancer {
   private boolean planMove(LogId log, NodeRecord source, NodeRecord target) {
     LogController controller = controllers.get(log);
     return controller != null
+        && selector.canMove(log, source, target)
         && controller
             .getMonitor()
             .planMove(new OpenSegmentMonitor.Move(source.spec().id(), target.spec().id()));

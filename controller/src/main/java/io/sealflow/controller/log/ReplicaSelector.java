@@ -43,7 +43,8 @@ final class ReplicaSelector {
   private final Map<Integer, Integer> openSegmentCounts = new HashMap<>();
   private List<NodeRecord> ingestNodes = List.of();
   private Set<Integer> overloadedNodes = Set.of();
-  private long liveCount;
+  private int processCount;
+  private int liveCount;
   private long version;
 
   ReplicaSelector(LeaderContext context) {
@@ -57,7 +58,8 @@ final class ReplicaSelector {
   void refreshNodes() {
     version++;
     ingestNodes = metadata.getNodes().stream().filter(n -> n.hasRole(NodeRole.INGEST)).toList();
-    liveCount = ingestNodes.stream().filter(NodeRecord::live).count();
+    processCount = NodeRecord.countProcesses(ingestNodes);
+    liveCount = NodeRecord.countProcesses(ingestNodes.stream().filter(NodeRecord::live).toList());
     overloadedNodes =
         ingestNodes.stream()
             .map(node -> node.spec().id())
@@ -83,7 +85,7 @@ final class ReplicaSelector {
 
   /** Returns whether enough nodes are registered, and a quorum of them is live. */
   boolean canOpenSegment() {
-    return ingestNodes.size() >= REPLICA_COUNT && liveCount >= REPLICA_COUNT - 1;
+    return processCount >= REPLICA_COUNT && liveCount >= REPLICA_COUNT - 1;
   }
 
   /**
@@ -95,7 +97,7 @@ final class ReplicaSelector {
    */
   List<Replica> selectReplicas(Collection<Integer> presentNodes, Collection<Integer> avoidedNodes) {
     List<Integer> selected = new ArrayList<>();
-    while (selected.size() < Math.min(REPLICA_COUNT, ingestNodes.size())) {
+    while (selected.size() < Math.min(REPLICA_COUNT, processCount)) {
       boolean canWait = selected.stream().allMatch(metadata::isLive);
       selected.add(
           requireNonNull(selectNode(selected, presentNodes, avoidedNodes, canWait)).spec().id());
@@ -126,6 +128,19 @@ final class ReplicaSelector {
     return node != null && node.isEligibleFor(NodeRole.INGEST)
         ? getReplica(node.spec().id())
         : null;
+  }
+
+  /** Returns whether {@code target} may take the replica of {@code log} from {@code source}. */
+  boolean canMove(LogId log, NodeRecord source, NodeRecord target) {
+    return canJoin(
+        assignments.getOrDefault(log, List.of()).stream()
+            .filter(nodeId -> nodeId != source.spec().id())
+            .toList(),
+        target);
+  }
+
+  private boolean canJoin(Collection<Integer> peers, NodeRecord node) {
+    return peers.stream().noneMatch(peer -> getNode(peer).spec().sharesProcess(node.spec()));
   }
 
   int countZones(Collection<Integer> nodeIds) {
@@ -186,7 +201,7 @@ final class ReplicaSelector {
       boolean canWait) {
     List<String> usedZones = getZones(selectedNodes);
     return ingestNodes.stream()
-        .filter(node -> !selectedNodes.contains(node.spec().id()))
+        .filter(node -> canJoin(selectedNodes, node))
         .min(
             Comparator.comparing(
                     (NodeRecord node) -> !node.live() && !(canWait && outages.isAwaited(node)))

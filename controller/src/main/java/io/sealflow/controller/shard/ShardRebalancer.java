@@ -99,6 +99,7 @@ final class ShardRebalancer {
       for (NodeRecord target : targets) {
         int targetId = target.spec().id();
         if (placement.nodes().contains(targetId)
+            || !loads.canJoin(placement.getPeers(nodeId), target.spec())
             || !hasSteadyLoad(targetId)
             || loads.getZoneGain(placement, nodeId, target.spec()) < 0) {
           continue;

@@ -43,7 +43,7 @@ final class VersionPlacer {
             .flatMap(placement -> placement.nodes().stream())
             .collect(Collectors.toSet());
     candidates =
-        loads.getEligibleWorkers().size() >= REPLICA_COUNT
+        NodeRecord.countProcesses(loads.getEligibleWorkers()) >= REPLICA_COUNT
             ? loads.getEligibleWorkers()
             : metadata.getNodes().stream()
                 .filter(node -> node.hasRole(NodeRole.WORKER))
@@ -59,7 +59,8 @@ final class VersionPlacer {
 
   /** Returns no placement if there are too few workers. */
   List<ShardPlacement> placeShards(PipelineVersion version) {
-    if (candidates.size() < REPLICA_COUNT || candidates.stream().noneMatch(NodeRecord::live)) {
+    if (NodeRecord.countProcesses(candidates) < REPLICA_COUNT
+        || candidates.stream().noneMatch(NodeRecord::live)) {
       return List.of();
     }
     List<ShardPlacement> kept = new ArrayList<>();
@@ -95,7 +96,7 @@ final class VersionPlacer {
     while (nodes.size() < REPLICA_COUNT) {
       List<NodeRecord> liveCandidates =
           candidates.stream()
-              .filter(node -> node.live() && !nodes.contains(node.spec().id()))
+              .filter(node -> node.live() && loads.canJoin(nodes, node.spec()))
               .toList();
       List<NodeRecord> preferred = liveCandidates.isEmpty() ? candidates : liveCandidates;
       nodes.add(requireNonNull(loads.selectWorker(kept.stage(), nodes, preferred)).id());

@@ -100,6 +100,13 @@ final class WorkerLoads {
     return zones.size() - getZones(placement.nodes()).size();
   }
 
+  /** Returns whether {@code node} shares a process with none of {@code peers}. */
+  boolean canJoin(List<Integer> peers, NodeSpec node) {
+    return peers.stream()
+        .noneMatch(
+            peer -> Objects.requireNonNull(metadata.getNode(peer)).spec().sharesProcess(node));
+  }
+
   int getTotalCount(int nodeId) {
     return totalCounts.getOrDefault(nodeId, 0);
   }
@@ -119,7 +126,7 @@ final class WorkerLoads {
     Set<String> usedZones = getZones(peers);
     return candidates.stream()
         .map(NodeRecord::spec)
-        .filter(node -> !peers.contains(node.id()))
+        .filter(node -> canJoin(peers, node))
         .min(
             Comparator.comparing((NodeSpec node) -> usedZones.contains(node.zone()))
                 .thenComparing(node -> getBusyShare(node.id()) > NodeLoads.HIGH_LOAD)

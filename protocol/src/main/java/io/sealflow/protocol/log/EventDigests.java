@@ -59,7 +59,9 @@ public record EventDigests(long[] sequences, long[] sums) {
     System.arraycopy(later.sequences, 0, allSequences, size(), later.size());
     System.arraycopy(later.sums, 0, allSums, size(), later.size());
     EventDigests joined = new EventDigests(allSequences, allSums);
-    return count <= MAX_EXACT_COUNT ? joined : new DigestMerger(joined, allSequences[count - 1]).build();
+    return count <= MAX_EXACT_COUNT
+        ? joined
+        : new DigestMerger(joined, allSequences[count - 1]).build();
   }
 
   /** Returns these points followed by one for each event of {@code entries}. */

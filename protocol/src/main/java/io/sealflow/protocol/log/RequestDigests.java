@@ -1,8 +1,8 @@
 package io.sealflow.protocol.log;
 
-import java.nio.LongBuffer;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,8 @@ import java.util.stream.LongStream;
  * only makes retries uncomparable.
  *
  * @param pages ascending; only the last one still changes
- * @param maxBytes the oldest pages are dropped beyond this size when a page begins, down to {@link #MIN_PAGE_COUNT}
+ * @param maxBytes the oldest pages are dropped beyond this size when a page begins, down to {@link
+ *     #MIN_PAGE_COUNT}
  */
 public record RequestDigests(List<Page> pages, int maxBytes) {
   public static final RequestDigests EMPTY = new RequestDigests(List.of(), 0);
@@ -89,7 +90,9 @@ public record RequestDigests(List<Page> pages, int maxBytes) {
     return createBounded(joined, maxBytes);
   }
 
-  /** Adds {@code entries} to {@code merger}, and returns these with the point before each request. */
+  /**
+   * Adds {@code entries} to {@code merger}, and returns these with the point before each request.
+   */
   RequestDigests addRequests(List<EntryDigests> entries, DigestMerger merger) {
     int maxCount = 0;
     for (EntryDigests entry : entries) {

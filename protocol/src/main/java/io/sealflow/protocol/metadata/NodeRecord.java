@@ -3,6 +3,7 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.SinceRevision;
+import java.util.List;
 
 /**
  * A node that has registered with the controllers.
@@ -22,6 +23,10 @@ public record NodeRecord(
     @SinceRevision(4) long previousIncarnation)
     implements MetadataRecord {
   /** Creates the record of a node's first start. */
+  public static int countProcesses(List<NodeRecord> nodes) {
+    return (int) nodes.stream().map(node -> node.spec.process()).distinct().count();
+  }
+
   public NodeRecord(
       NodeSpec spec, long incarnation, boolean live, boolean draining, long maxHeapBytes) {
     this(spec, incarnation, live, draining, maxHeapBytes, 0);

@@ -50,7 +50,8 @@ class DigestMergerTest {
     }
     byte[] hashes = new byte[Integer.BYTES * eventCount];
     random.nextBytes(hashes);
-    return new EntryDigests(ranges, hashes, drawSequences(random, first, random.nextInt(9)), 1, 0, 0);
+    return new EntryDigests(
+        ranges, hashes, drawSequences(random, first, random.nextInt(9)), 1, 0, 0);
   }
 
   private static long[] drawSequences(SplittableRandom random, long first, int count) {

@@ -72,7 +72,7 @@ public final class Benchmark {
                 plannerOptions));
     try (HistoryFile history = new HistoryFile(historyFile);
         SealflowClient client = cluster.connect();
-        LoadGenerator load = new LoadGenerator(clientSettings.batchInterval())) {
+        LoadGenerator load = new LoadGenerator(clientSettings)) {
       history.appendRecord(new HistoryRecord.Start(workload.getSettings()));
       load.openSessions(
           cluster,

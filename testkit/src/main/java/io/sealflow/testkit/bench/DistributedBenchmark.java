@@ -51,7 +51,7 @@ public final class DistributedBenchmark {
   /** Runs the producers in {@code producers}. A process that starts late resumes and catches up. */
   public PartialReport runProducers(Slice producers, ClientSettings clientSettings)
       throws InterruptedException {
-    try (LoadGenerator load = new LoadGenerator(clientSettings.batchInterval())) {
+    try (LoadGenerator load = new LoadGenerator(clientSettings)) {
       load.openSessions(cluster, workload, producers, clientSettings.clientCount(), false);
       RunContext context = createContext(_ -> {});
       LOGGER.info(

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +195,9 @@ final class FaultInjector {
     Thread.sleep(getOutage());
     long returnNanos = context.clock().getNanos();
     boolean isRunning = action == FaultKind.Action.PAUSE || action == FaultKind.Action.SLOW;
-    nodes.stream().map(NodeSpec::id).forEach(isRunning ? processes::resume : processes::restart);
+    Map<String, Integer> nodeIdsByProcess = new TreeMap<>();
+    nodes.forEach(node -> nodeIdsByProcess.put(node.process(), node.id()));
+    nodeIdsByProcess.values().forEach(isRunning ? processes::resume : processes::restart);
     PartialReport.Repair repair =
         (replacement == null ? measureRepair(fault, placements) : replacement).join();
     injectedFaults.set(

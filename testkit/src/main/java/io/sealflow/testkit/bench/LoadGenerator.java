@@ -1,11 +1,19 @@
 package io.sealflow.testkit.bench;
 
 import io.sealflow.client.SealflowClient;
+import io.sealflow.node.TemporaryDirectory;
+import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.testkit.history.HistoryRecord;
 import io.sealflow.testkit.workload.Slice;
 import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;
+import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -19,9 +27,11 @@ final class LoadGenerator implements AutoCloseable {
   private final List<SealflowClient> clients = new ArrayList<>();
   private final List<ProducerDriver> drivers = new ArrayList<>();
   private final Duration batchInterval;
+  private final boolean usesProducerCredential;
 
-  LoadGenerator(Duration batchInterval) {
-    this.batchInterval = batchInterval;
+  LoadGenerator(ClientSettings settings) {
+    batchInterval = settings.batchInterval();
+    usesProducerCredential = settings.usesProducerCredential();
   }
 
   /**
@@ -36,6 +46,8 @@ final class LoadGenerator implements AutoCloseable {
       Slice slice,
       int clientCount,
       boolean isolatesFirst) {
+    Credential credential =
+        usesProducerCredential ? issueProducerCredential(cluster.file()) : cluster.credential();
     int isolatedCount = isolatesFirst ? 1 : 0;
     int number = 0;
     for (SourceLoad source : workload.getSources()) {
@@ -44,7 +56,7 @@ final class LoadGenerator implements AutoCloseable {
           int position = drivers.size() - isolatedCount;
           int clientIndex = position < 0 ? 0 : isolatedCount + position % clientCount;
           if (clientIndex == clients.size()) {
-            clients.add(cluster.connect());
+            clients.add(SealflowClient.connect(cluster.file(), credential));
           }
           drivers.add(new ProducerDriver(clients.get(clientIndex), source, index));
         }
@@ -54,6 +66,17 @@ final class LoadGenerator implements AutoCloseable {
         .map(driver -> driver.callOnLoop(ProducerDriver::openSession))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  private static Credential issueProducerCredential(ClusterFile cluster) {
+    try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+      Path file = directory.getPath().resolve("producer.pem");
+      CertificateAuthority.issueCredential(
+          cluster, new Principal(Principal.Role.PRODUCER, "*"), file);
+      return Credential.read(file);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   List<ProducerDriver> getDrivers() {

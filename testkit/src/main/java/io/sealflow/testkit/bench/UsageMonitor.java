@@ -1,5 +1,6 @@
 package io.sealflow.testkit.bench;
 
+import io.sealflow.node.HostNodes;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeSpec;
 import java.io.File;
@@ -89,9 +90,7 @@ final class UsageMonitor {
               executor.execute(
                   () -> {
                     Reading reading =
-                        processes != null
-                            ? readProcess(processes, node.id())
-                            : readMetrics(http, node);
+                        processes != null ? readProcess(processes, node) : readMetrics(http, node);
                     if (reading != null) {
                       series.add(reading);
                       latest.add(reading);
@@ -105,11 +104,14 @@ final class UsageMonitor {
             latest.stream().mapToLong(Reading::diskBytes).sum()));
   }
 
-  private Reading readProcess(LocalCluster processes, int nodeId) {
+  private Reading readProcess(LocalCluster processes, NodeSpec node) {
+    int nodeId = node.id();
     return new Reading(
         System.nanoTime(),
         processes.getCpuTime(nodeId).toNanos() / 1e9,
-        processes.isRunning(nodeId) ? readResidentBytes(processes.getProcessId(nodeId)) : 0,
+        processes.isRunning(nodeId)
+            ? readResidentBytes(processes.getProcessId(nodeId)) / countProcessNodes(node)
+            : 0,
         getTreeBytes(processes.getDataDirectory(nodeId).toFile()));
   }
 
@@ -120,9 +122,14 @@ final class UsageMonitor {
         ? null
         : new Reading(
             System.nanoTime(),
-            cpuSeconds,
-            metrics.getOrDefault("jvm_heap_used_bytes", 0.0).longValue(),
+            cpuSeconds / countProcessNodes(node),
+            metrics.getOrDefault("jvm_heap_used_bytes", 0.0).longValue() / countProcessNodes(node),
             0);
+  }
+
+  /** Each node of a process reports the whole process. */
+  private int countProcessNodes(NodeSpec node) {
+    return HostNodes.getProcessNodes(cluster.file(), node.process()).size();
   }
 
   private static double computeCores(List<Reading> series) {

@@ -22,8 +22,15 @@ final class BenchClientOptions {
       description = "The time between a producer's batches. Default: 10ms.")
   private Duration batchInterval = Duration.ofMillis(10);
 
+  @Option(
+      names = "--producer-credentials",
+      description =
+          "Send with a producer credential, whose entries the replicas compare by hashes. Needs the cluster's authority.pem.")
+  private boolean usesProducerCredential;
+
   ClientSettings getSettings(long eventsPerSecond) {
     int defaultCount = (int) Math.max(1, Math.ceilDiv(eventsPerSecond, EVENTS_PER_CLIENT_SECOND));
-    return new ClientSettings(clientCount != null ? clientCount : defaultCount, batchInterval);
+    return new ClientSettings(
+        clientCount != null ? clientCount : defaultCount, batchInterval, usesProducerCredential);
   }
 }

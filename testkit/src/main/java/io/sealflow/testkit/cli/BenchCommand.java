@@ -115,6 +115,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "Local worker nodes. Default: enough for the workload and the rate.")
   private @Nullable Integer workerCount;
 
+  @Option(
+      names = "--share-processes",
+      negatable = true,
+      description =
+          "Run a zone's workers in one process, and its ingest nodes in another. Default: unless faults are injected.")
+  private @Nullable Boolean sharesProcesses;
+
   @Option(names = "--tls", description = "Encrypt the local cluster's loopback connections too.")
   private boolean encryptsLoopback;
 
@@ -163,7 +170,8 @@ final class BenchCommand implements Callable<Integer> {
       } else {
         try (LocalCluster cluster =
             LocalCluster.start(
-                keptDirectory != null ? keptDirectory : temporary.getPath(), createLayout(local))) {
+                keptDirectory != null ? keptDirectory : temporary.getPath(),
+                createLayout(local, faultPlan))) {
           run = benchmark.recordRun(BenchCluster.of(cluster), history);
         }
       }
@@ -176,13 +184,20 @@ final class BenchCommand implements Callable<Integer> {
     return new BenchCluster(file, options.readCredential(file), null);
   }
 
-  private ClusterLayout createLayout(NodeCounts counts) {
+  private ClusterLayout createLayout(NodeCounts counts, FaultPlan faultPlan) {
     Map<String, String> settings = new TreeMap<>(clusterSettings);
     if (encryptsLoopback) {
       settings.put(ClusterFile.ENCRYPT_LOOPBACK, "true");
     }
     return new ClusterLayout(
-        controllerCount, counts.ingestCount(), counts.workerCount(), 0, settings);
+        controllerCount,
+        counts.ingestCount(),
+        counts.workerCount(),
+        0,
+        settings,
+        Objects.requireNonNullElse(sharesProcesses, faultPlan.kinds().isEmpty())
+            ? ClusterLayout.Sharing.PROCESSES
+            : ClusterLayout.Sharing.NONE);
   }
 
   private FaultPlan createFaultPlan() {

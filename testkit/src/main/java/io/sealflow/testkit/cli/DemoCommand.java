@@ -127,7 +127,10 @@ final class DemoCommand implements Callable<Integer> {
               directory.getPath(),
               ClusterLayout.DEFAULT.withSharedNodes().withoutOptimizingCompiler())) {
         new Benchmark(
-                workload, Map.of(), new ClientSettings(1, Duration.ofMillis(50)), FaultPlan.NONE)
+                workload,
+                Map.of(),
+                new ClientSettings(1, Duration.ofMillis(50), false),
+                FaultPlan.NONE)
             .recordRun(BenchCluster.of(cluster), historyFile);
       }
       Verdict verdict = HistoryChecker.checkFile(historyFile);

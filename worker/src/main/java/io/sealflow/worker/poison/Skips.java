@@ -88,7 +88,9 @@ final class Skips {
             <= matching.size();
   }
 
-  /** Returns whether each replica selects the record of a skip among those equal to the failed one. */
+  /**
+   * Returns whether each replica selects the record of a skip among those equal to the failed one.
+   */
   boolean hasSingleSkip(Failure failure) {
     return decisions.stream()
         .filter(decision -> decision.record().hasSameIdentity(failure.record()))
