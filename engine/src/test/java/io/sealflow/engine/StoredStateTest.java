@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.engine.partition.Sharding;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
@@ -11,14 +12,17 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateCache;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.store.HashRange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -138,6 +142,47 @@ class StoredStateTest {
     assertThat(detachedCount).isPositive();
     target.close();
     assertThat(getMemoryBytes(target)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 7})
+  void splitCountsItsPartitionsExactlyAfterAHandoverHasWrittenThem(int shardCount)
+      throws IOException {
+    Disk directory = TestDisks.createDisk();
+    MemoryBudget budget = new MemoryBudget(32 << 20);
+    NamedTable parent = createTable();
+    StateCache cache = TestTables.createCache(List.of(parent), directory, budget);
+    Batch keys =
+        Batch.of(100_000, Column.of(FieldType.INT64, LongStream.range(0, 100_000).toArray()));
+    parent.table().findOrInsert(keys);
+    assertThat(cache.estimateDirtyBytes()).isGreaterThan(parent.table().estimateBytes() / 2);
+    cache.setHandoverPending(true);
+    for (boolean hasWork = true; hasWork; ) {
+      hasWork = cache.maintainState();
+    }
+    assertThat(cache.estimateDirtyBytes()).isLessThan(parent.table().estimateBytes() / 4);
+    parent.table().find(keys.slice(0, 1)).removePartition(0);
+
+    long[] hashes = Sharding.computeHashes(keys, ArrayArena.HEAP);
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardRange range = new ShardRange(shard, shardCount);
+      NamedTable child = createTable();
+      TestTables.createCache(List.of(child), TestDisks.createDisk(), budget, HashRange.of(range));
+      try (TableSnapshot snapshot = TestTables.startCopy(parent, directory, child)) {
+        ((SlicedIo) snapshot::writeNextBlock).complete();
+      }
+      Slots slots = child.table().find(keys);
+      assertThat(IntStream.range(0, keys.rowCount()))
+          .allMatch(row -> slots.isPresent(row) == (row > 0 && range.contains(hashes[row])));
+      assertThat(child.table().getPartitionCount())
+          .isEqualTo(IntStream.range(0, keys.rowCount()).filter(slots::isPresent).count());
+    }
+  }
+
+  private static NamedTable createTable() {
+    StateLayout layout = new StateLayout();
+    List<Field> fields = List.of(Field.of("key", FieldType.INT64));
+    return new NamedTable("state", new PartitionTable(fields, new int[0], layout), layout);
   }
 
   private static StageEngine createEngine(CompiledPipeline pipeline, MemoryBudget budget) {

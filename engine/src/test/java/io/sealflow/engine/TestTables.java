@@ -20,12 +20,17 @@ final class TestTables {
   private TestTables() {}
 
   static StateCache createCache(List<NamedTable> sharers, Disk directory, MemoryBudget budget) {
+    return createCache(sharers, directory, budget, HashRange.ALL);
+  }
+
+  static StateCache createCache(
+      List<NamedTable> sharers, Disk directory, MemoryBudget budget, HashRange hashes) {
     StateCache cache = new StateCache(directory, budget, StateExecutors.INLINE);
     String field = sharers.getFirst().table().getFields().getFirst().name();
     cache.addTable(
         sharers,
         new ShardKey(
-            List.of(field), keys -> Sharding.computeHashes(keys, ArrayArena.HEAP), HashRange.ALL));
+            List.of(field), keys -> Sharding.computeHashes(keys, ArrayArena.HEAP), hashes));
     return cache;
   }
 

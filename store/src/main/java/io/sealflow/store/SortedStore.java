@@ -239,6 +239,11 @@ public final class SortedStore implements AutoCloseable {
         || modificationCount != startCount;
   }
 
+  /** Does only the first part of {@link #compactSlice}, and so replaces no file. */
+  public void installFinishedWrites() {
+    installWrites(false);
+  }
+
   private boolean isMerging() {
     return !compactions.isEmpty() && compactions.getLast().isMerging();
   }
@@ -310,15 +315,12 @@ public final class SortedStore implements AutoCloseable {
     for (List<StoreManifest.FileExtent> extents : manifest.runs()) {
       runs.add(new Run());
       for (StoreManifest.FileExtent extent : extents) {
-        HashRange ownHashes = extent.hashes().intersectRange(hashes);
-        if (!ownHashes.isEmpty()) {
+        StoreManifest.FileExtent own = extent.restrictHashes(hashes, hashOffset);
+        if (own != null) {
           runs.getLast()
               .addExtent(
                   new Extent(
-                      opener.apply(extent.fileName()),
-                      extent.fromKey(),
-                      extent.toKey(),
-                      ownHashes));
+                      opener.apply(own.fileName()), own.fromKey(), own.toKey(), own.hashes()));
         }
       }
     }

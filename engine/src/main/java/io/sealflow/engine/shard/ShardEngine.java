@@ -421,9 +421,19 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public boolean maintainState() {
-    boolean hasWork = cache.evictExcess() || cache.compactSlice();
+    boolean hasWork = cache.maintainState();
     measureWindowState();
     return hasWork;
+  }
+
+  @Override
+  public void setHandoverPending(boolean isPending) {
+    cache.setHandoverPending(isPending);
+  }
+
+  @Override
+  public long getDirtyBytes() {
+    return cache.estimateDirtyBytes();
   }
 
   @Override

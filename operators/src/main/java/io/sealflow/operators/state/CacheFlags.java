@@ -31,6 +31,9 @@ final class CacheFlags {
   /** The calls of {@link #countIdleRound}. */
   long visitCount;
 
+  /** The slots that are {@link #CLEAN}. */
+  long cleanCount;
+
   private byte[] flags = {};
 
   /** Resets the flags of a slot that gets a new partition. */
@@ -66,7 +69,14 @@ final class CacheFlags {
       }
       flags = Arrays.copyOf(flags, slot + slot / 4 + 1);
     }
+    cleanCount += ((newFlags & CLEAN) - (flags[slot] & CLEAN)) / CLEAN;
     flags[slot] = (byte) newFlags;
+  }
+
+  void clearFlags(int fromSlot, int toSlot) {
+    for (int slot = fromSlot; slot < Math.min(toSlot, flags.length); slot++) {
+      setFlags(slot, 0);
+    }
   }
 
   void addFlags(int slot, int addedFlags) {
@@ -83,12 +93,15 @@ final class CacheFlags {
   /** Operators write to slots directly, so each access counts as a change. */
   void recordAccess(int[] slots, int count) {
     byte[] bytes = flags;
+    long cleanBits = 0;
     for (int index = 0; bytes.length > 0 && index < count; index++) {
       if (slots[index] < bytes.length) {
         // The sign extension of ADDED selects IDLE_MASK.
         int oldFlags = bytes[slots[index]];
+        cleanBits += oldFlags & CLEAN;
         bytes[slots[index]] = (byte) ((oldFlags & STORED) | ((oldFlags >> Byte.SIZE) & IDLE_MASK));
       }
     }
+    cleanCount -= cleanBits / CLEAN;
   }
 }

@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +31,13 @@ public final class FileRestorer {
   public enum Mode {
     /** A replica of the same shard wrote it, and its files are in the engine's directory. */
     OWN,
+    /** Another shard with the same plan and jars wrote it. */
+    RESHARDED,
     /** It belongs to an earlier pipeline version. */
     INHERITED,
     /** All state is decoded, to test its codecs. */
     DECODED
   }
-
-  /** Each key can add a window, and a table starts to coalesce only between slices. */
-  private static final int COUNTED_KEYS_PER_SLICE = 1 << 12;
 
   private final TableFiles files;
   private final Disk directory;
@@ -94,37 +92,10 @@ public final class FileRestorer {
     target.partitionBytes = files.partitionBytes();
     target.maxFirstWord =
         table.isCoalescing() ? Long.MAX_VALUE : Math.max(target.maxFirstWord, files.maxFirstWord());
-    if (files.windows().isEmpty() || !hashes.equals(files.hashes())) {
-      return countPartitions(hashes);
-    }
-    files.windows().forEach(window -> addPartitions(window.prefix(), window.partitionCount()));
-    return SlicedIo.DONE;
-  }
-
-  /** Finds the windows and their sizes by a scan of the keys with {@code hashes}. */
-  private SlicedIo countPartitions(HashRange hashes) {
-    int hashOffset = target.keyCodec.getHashOffset();
-    SortedStore source = openSource(hashOffset);
-    StoreCursor cursor = source.scanPrefix(new byte[0]);
-    return () -> {
-      Map<byte[], Long> counts = new TreeMap<>(Arrays::compareUnsigned);
-      boolean hasNext = true;
-      for (int count = 0; hasNext && count < COUNTED_KEYS_PER_SLICE; count++) {
-        hasNext = cursor.moveNext();
-        if (hasNext && hashes.containsKey(cursor.getKey(), hashOffset)) {
-          counts.merge(Arrays.copyOf(cursor.getKey(), hashOffset), 1L, Long::sum);
-        }
-      }
-      counts.forEach(this::addPartitions);
-      if (!hasNext) {
-        target.cache.closeStore(source);
-      }
-      return !hasNext;
-    };
-  }
-
-  private void addPartitions(byte[] prefix, long partitionCount) {
-    target.addPartitions(target.keyCodec.decodeWindow(prefix), partitionCount);
+    SortedStore source = openSource(target.keyCodec.getHashOffset());
+    return new PartitionCounter(files, source, target)
+        .countPartitions()
+        .andThen(() -> SlicedIo.of(() -> target.cache.closeStore(source)));
   }
 
   private SlicedIo convertFiles() {

@@ -7,6 +7,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,11 @@ final class KeyCodec {
 
   int getHashOffset() {
     return WINDOW_FIELD_BYTES * windowColumns.length;
+  }
+
+  /** Returns the leading 32 bits of the shard hash. */
+  long readHash(byte[] key) {
+    return Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(getHashOffset()));
   }
 
   /**

@@ -427,6 +427,10 @@ public final class PartitionTable {
     return store.stored != null && store.stored.entries.getRunCount() > 0;
   }
 
+  int getWindowCount() {
+    return windows.getTableCount();
+  }
+
   boolean isCoalescing() {
     return windows.isCoalescing();
   }

@@ -265,6 +265,7 @@ final class SlotStore {
   }
 
   void freePage(int page) {
+    flags.clearFlags(page << pageShift, (page + 1) << pageShift);
     addObjectBytes(page, -pageObjectBytes[page]);
     opaqueCount -= pageOpaqueCounts[page];
     pageOpaqueCounts[page] = 0;
@@ -298,6 +299,12 @@ final class SlotStore {
         + objectBytes
         + denseKeyBytes
         + keyStrings.getByteCount();
+  }
+
+  /** Returns the part of {@link #estimateBytes} that a snapshot would write. */
+  long estimateDirtyBytes() {
+    long usedCount = slotCount - evictedSlotCount;
+    return (long) (estimateBytes() * (1 - (double) flags.cleanCount / Math.max(1, usedCount)));
   }
 
   /** Returns the heap that as many new partitions can reuse. */
@@ -405,6 +412,7 @@ final class SlotStore {
   }
 
   void clearSlot(int slot) {
+    flags.setFlags(slot, 0);
     Arrays.fill(getPage(slot), getOffset(slot), getOffset(slot) + stride, 0);
     for (int index = 0; index < objectStride && mayHaveObjects(slot); index++) {
       setObject(slot, index, null);

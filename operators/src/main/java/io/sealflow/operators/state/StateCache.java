@@ -8,9 +8,12 @@ import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.store.RunDirectory;
 import io.sealflow.store.SortedStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -60,6 +63,14 @@ public final class StateCache implements AutoCloseable {
   private final RunDirectory files;
   private final List<StoredPartitions> tables = new ArrayList<>();
   private final List<SortedStore> stores = new ArrayList<>();
+
+  private boolean isHandoverPending;
+
+  /** The rest of a pass that writes all dirty partitions before a handover. */
+  private final Queue<BooleanSupplier> handoverWrites = new ArrayDeque<>();
+
+  /** Beyond this, a further such pass starts. */
+  private long maxDirtyBytes;
 
   /** The owner of {@code directory} has the duties that {@link RunDirectory} describes. */
   public StateCache(Disk directory, MemoryBudget budget, StateExecutors executors) {
@@ -232,7 +243,7 @@ public final class StateCache implements AutoCloseable {
    * Calls {@link SortedStore#compactSlice}, first for the stores with the most runs. Returns
    * whether one has had work.
    */
-  public boolean compactSlice() {
+  private boolean compactSlice() {
     return stores.stream()
         .filter(store -> store.getRunCount() > 0)
         .sorted(Comparator.comparingInt(store -> -store.getRunCount()))
@@ -244,12 +255,55 @@ public final class StateCache implements AutoCloseable {
    * TableEvictor#writeColdPartitions}.
    */
   public SlicedIo writeColdPartitions() {
+    return SlicedIo.forEach(
+        findIncrementalTables(), stored -> new TableEvictor(stored).writeColdPartitions());
+  }
+
+  private List<StoredPartitions> findIncrementalTables() {
     long minBytes =
         Math.min(
             MIN_INCREMENTAL_TABLE_BYTES, reservation.getPool().getCapacityBytes() / BATCH_DIVISOR);
-    return SlicedIo.forEach(
-        tables.stream().filter(stored -> stored.table.estimateCacheBytes() > minBytes).toList(),
-        stored -> new TableEvictor(stored).writeColdPartitions());
+    return tables.stream().filter(stored -> stored.table.estimateCacheBytes() > minBytes).toList();
+  }
+
+  /** See {@link io.sealflow.protocol.engine.StageEngine#setHandoverPending}. */
+  public void setHandoverPending(boolean isPending) {
+    if (isPending != isHandoverPending) {
+      isHandoverPending = isPending;
+      handoverWrites.clear();
+      maxDirtyBytes = 0;
+    }
+  }
+
+  /** Returns the heap of the partitions that a snapshot would write. */
+  public long estimateDirtyBytes() {
+    return tables.stream().mapToLong(stored -> stored.table.getStore().estimateDirtyBytes()).sum();
+  }
+
+  /** Does a slice of work that changes no result, and returns false if none is due. */
+  public boolean maintainState() {
+    return evictExcess() || (isHandoverPending ? writeHandoverSlice() : compactSlice());
+  }
+
+  /** A pass leaves the active partitions dirty, so the next one waits until more than those are. */
+  private boolean writeHandoverSlice() {
+    stores.forEach(SortedStore::installFinishedWrites);
+    if (isBacklogged()) {
+      return false;
+    }
+    if (handoverWrites.isEmpty() && estimateDirtyBytes() > maxDirtyBytes) {
+      findIncrementalTables()
+          .forEach(
+              stored -> handoverWrites.add(new TableEvictor(stored).writePartitions(_ -> true)));
+    }
+    if (handoverWrites.isEmpty()) {
+      return false;
+    }
+    if (handoverWrites.element().getAsBoolean()) {
+      handoverWrites.remove();
+      maxDirtyBytes = 2 * estimateDirtyBytes() + MIN_INCREMENTAL_TABLE_BYTES;
+    }
+    return true;
   }
 
   /** Returns the names of the files that the tables refer to. */

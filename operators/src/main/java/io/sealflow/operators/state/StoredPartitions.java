@@ -3,6 +3,7 @@ package io.sealflow.operators.state;
 import io.sealflow.api.Field;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.store.HashRange;
 import io.sealflow.store.Keys;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
@@ -22,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * slot overrides its stored version (journal/state-store.md).
  */
 final class StoredPartitions {
+  /** A split into two scans about one of this many keys; see {@link PartitionCounter}. */
+  private static final int HASH_BUCKET_COUNT = 1024;
+
+  private static final long HASHES_PER_BUCKET = HashRange.ALL.end() / HASH_BUCKET_COUNT;
+
+  /** Bounds the heap of the counts by hash. Further windows are presumably small. */
+  private static final int MAX_BUCKETED_WINDOW_COUNT = 32;
+
   final PartitionTable table;
   final List<NamedTable> sharers;
   final StateCache cache;
@@ -85,7 +94,30 @@ final class StoredPartitions {
     if (partitionCount > 0) {
       WindowTable window = table.getWindow(windowValues, 0, true);
       window.storedCount += partitionCount;
+      window.storedCountsByHash = new int[0];
       table.countUncached(window, partitionCount);
+    }
+  }
+
+  static int getBucket(long hash) {
+    return (int) (hash / HASHES_PER_BUCKET);
+  }
+
+  static HashRange getBucketRange(int bucket) {
+    return new HashRange(bucket * HASHES_PER_BUCKET, (bucket + 1) * HASHES_PER_BUCKET);
+  }
+
+  /** Adds to the stored partitions of {@code window} whose shard hash starts with {@code hash}. */
+  void countStored(WindowTable window, long hash, int deltaCount) {
+    if (window.storedCount == 0
+        && window.storedCountsByHash.length == 0
+        && !table.isCoalescing()
+        && table.getWindowCount() <= MAX_BUCKETED_WINDOW_COUNT) {
+      window.storedCountsByHash = new int[HASH_BUCKET_COUNT];
+    }
+    window.storedCount += deltaCount;
+    if (window.storedCountsByHash.length > 0) {
+      window.storedCountsByHash[getBucket(hash)] += deltaCount;
     }
   }
 
@@ -128,8 +160,12 @@ final class StoredPartitions {
 
   /** Deletes the stored version of {@code slot}, which must still have its key. */
   void deletePartition(WindowTable window, int slot) {
-    entries.deleteKey(encodeKeys(table.readKeys(window, new int[] {slot})).getFirst());
-    window.storedCount--;
+    deleteEntry(window, encodeKeys(table.readKeys(window, new int[] {slot})).getFirst());
+  }
+
+  void deleteEntry(WindowTable window, byte[] storedKey) {
+    entries.deleteKey(storedKey);
+    countStored(window, keyCodec.readHash(storedKey), -1);
   }
 
   /** Deletes all entries between two windows, of which null stands for an end of the table. */
@@ -171,7 +207,9 @@ final class StoredPartitions {
         keyCodec.encodeKey(keys, row, hashes[row], key);
         slotCodec.encodeSlot(chunk[row], value);
         pendingWrites.putValue(key, value);
-        window.storedCount += flags.hasFlag(chunk[row], CacheFlags.STORED) ? 0 : 1;
+        if (!flags.hasFlag(chunk[row], CacheFlags.STORED)) {
+          countStored(window, hashes[row] >>> Integer.SIZE, 1);
+        }
         flags.addFlags(chunk[row], CacheFlags.STORED | CacheFlags.CLEAN);
         if (pendingWrites.getByteCount() > cache.getBatchBytes()) {
           flushWrites();
@@ -198,7 +236,10 @@ final class StoredPartitions {
     List<TableFiles.WindowSize> windows =
         table.getWindows().stream()
             .filter(window -> window.storedCount > 0)
-            .map(window -> new TableFiles.WindowSize(getFirstKey(window), window.storedCount))
+            .map(
+                window ->
+                    new TableFiles.WindowSize(
+                        getFirstKey(window), window.storedCount, window.storedCountsByHash.clone()))
             .toList();
     // The checkpoint lists all files, also those that have only tombstones.
     StoreManifest manifest = entries.createManifest();

@@ -5,7 +5,6 @@ import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,11 +68,7 @@ final class StoredScan {
         Math.min(
             hashes.end() - 1,
             hashes.start() + (long) (fraction * (double) (hashes.end() - hashes.start())));
-    byte[] prefix = stored.getFirstKey(window);
-    return ByteBuffer.allocate(prefix.length + Integer.BYTES)
-        .put(prefix)
-        .putInt((int) hash)
-        .array();
+    return new HashRange(hash, hashes.end()).getFirstKey(stored.getFirstKey(window));
   }
 
   /** Returns true after the last chunk. */
@@ -112,8 +107,7 @@ final class StoredScan {
           stored.entries.putValue(key, value.toByteArray(), SortedStore.NO_EXPIRY);
         }
       } else {
-        stored.entries.deleteKey(key);
-        window.storedCount--;
+        stored.deleteEntry(window, key);
         table.countUncached(window, -1);
       }
     }

@@ -5,6 +5,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /** Chooses the partitions of one table that move to disk. */
 final class TableEvictor {
@@ -91,17 +93,22 @@ final class TableEvictor {
    * The table may change between the slices; a slot that they miss stays dirty.
    */
   SlicedIo writeColdPartitions() {
+    return writePartitions(slot -> flags.incrementAge(slot) >= COLD_CHECKPOINT_COUNT)::getAsBoolean;
+  }
+
+  /** Returns the slices that make the dirty slots clean for which {@code isDue} holds. */
+  BooleanSupplier writePartitions(IntPredicate isDue) {
     Queue<WindowTable> windows = new ArrayDeque<>(table.getWindows());
-    return new SlicedIo() {
+    return new BooleanSupplier() {
       private int position;
 
       @Override
-      public boolean proceed() {
+      public boolean getAsBoolean() {
         for (int count = 0; count < AGED_SLOTS_PER_SLICE && !windows.isEmpty(); ) {
           WindowTable window = windows.element();
           int end = Math.min(window.getCapacity(), position + AGED_SLOTS_PER_SLICE);
           if (position < end) {
-            writeColdSlots(window, window.getLiveSlots(position, end, 0));
+            writeDueSlots(window, window.getLiveSlots(position, end, 0), isDue);
             count += end - position;
             position = end;
           } else {
@@ -115,17 +122,16 @@ final class TableEvictor {
     };
   }
 
-  private void writeColdSlots(WindowTable window, int[] slots) {
-    int coldCount = 0;
+  private void writeDueSlots(WindowTable window, int[] slots, IntPredicate isDue) {
+    int dueCount = 0;
     for (int slot : slots) {
-      if (!flags.hasFlag(slot, CacheFlags.CLEAN)
-          && flags.incrementAge(slot) >= COLD_CHECKPOINT_COUNT) {
-        slots[coldCount++] = slot;
+      if (!flags.hasFlag(slot, CacheFlags.CLEAN) && isDue.test(slot)) {
+        slots[dueCount++] = slot;
       }
     }
-    if (coldCount > 0
-        && stored.cache.hasDiskSpace(window.estimateBytes() / window.getLiveCount() * coldCount)) {
-      stored.writeSlots(window, Arrays.copyOf(slots, coldCount));
+    if (dueCount > 0
+        && stored.cache.hasDiskSpace(window.estimateBytes() / window.getLiveCount() * dueCount)) {
+      stored.writeSlots(window, Arrays.copyOf(slots, dueCount));
     }
   }
 }

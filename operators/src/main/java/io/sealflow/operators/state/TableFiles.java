@@ -22,7 +22,11 @@ public record TableFiles(
     List<WindowSize> windows,
     long partitionBytes,
     long maxFirstWord) {
-  /** The number of stored partitions whose keys start with the encoded window {@code prefix}. */
+  /**
+   * The number of stored partitions whose keys start with the encoded window {@code prefix}.
+   *
+   * @param countsByHash divides it among equal parts of all hashes; empty if that is unknown
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  public record WindowSize(byte[] prefix, long partitionCount) {}
+  public record WindowSize(byte[] prefix, long partitionCount, int[] countsByHash) {}
 }

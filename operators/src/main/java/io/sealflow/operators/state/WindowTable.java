@@ -45,7 +45,10 @@ final class WindowTable {
   /** The partitions that have a version on disk. */
   long storedCount;
 
-  /** Those of them that have no slot. */
+  /** Divides them by {@link StoredPartitions#getBucket}; empty if that is unknown. */
+  int[] storedCountsByHash = {};
+
+  /** The stored partitions that have no slot. */
   long uncachedCount;
 
   /** The table's count of accessed rows after the last access to this window. */

@@ -98,6 +98,16 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public void setHandoverPending(boolean isPending) {
+    engine.setHandoverPending(isPending);
+  }
+
+  @Override
+  public long getDirtyBytes() {
+    return engine.getDirtyBytes();
+  }
+
+  @Override
   public boolean awaitsDisk() {
     return engine.awaitsDisk();
   }

@@ -143,6 +143,17 @@ public interface StageEngine extends AutoCloseable {
   }
 
   /**
+   * While {@code isPending}, {@link #maintainState} writes the changed state to spill files, and
+   * replaces those only if it must. A successor can then copy them ahead of a small last snapshot.
+   */
+  default void setHandoverPending(boolean isPending) {}
+
+  /** Returns an estimate of the heap of the state that is in no spill file. */
+  default long getDirtyBytes() {
+    return 0;
+  }
+
+  /**
    * Returns whether rows and steps should wait for a task of the {@link Context#stateExecutors}.
    * Until its end, a call would make no progress or would block.
    */
