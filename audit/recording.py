@@ -157,7 +157,10 @@ class Recording:
             adapter.stop_process()
 
     def _replace_repeatedly(self) -> None:
-        """Adds ADDED_COMPONENT and changes the shard count. All other components are kept, with their results."""
+        """Adds ADDED_COMPONENT and changes the shard count. All other components are kept, with their results.
+
+        With an unchanged file, each stage is resharded by itself. An added comment makes the whole pipeline switch.
+        """
         pipeline_file = self._options.output_directory / "replacement.yaml"
         pipeline_file.write_text(
             PIPELINE_FILE.read_text().replace("sinks: [", f"{ADDED_COMPONENT}sinks: [{ADDED_SINK}, ")
@@ -166,6 +169,8 @@ class Recording:
         shard_count = self._options.shard_count
         while not self._stop.wait(generator.uniform(0.5, MAX_REPLACEMENT_GAP_SECONDS)):
             shard_count = generator.choice([count for count in SHARD_COUNTS if count != shard_count])
+            if generator.random() < 0.5:
+                pipeline_file.write_text(pipeline_file.read_text() + "# edited\n")
             options = ("--replace", "--no-verify", "--shards", str(shard_count))
             command = [self._product.launcher, "deploy", pipeline_file, *self._deploy_options, *options]
             with self.replacement_lock:

@@ -1,9 +1,11 @@
 package io.sealflow.cli;
 
 import io.sealflow.client.AdminClient;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.Deployment;
@@ -63,7 +65,7 @@ final class DeployCommand implements Callable<Integer> {
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
       MemoryCheck.checkBundle(client, bundle);
-      if (!hasDeployedInputs(client.getAdminClient(), bundle, topology)) {
+      if (!hasDeployedInputs(client, bundle, topology)) {
         client.getAdminClient().deploy(bundle, topology).join();
       }
       client.getAdminClient().waitUntilReady(READY_TIMEOUT).join();
@@ -80,13 +82,22 @@ final class DeployCommand implements Callable<Integer> {
   /**
    * Ignores the plan, which differs after an upgrade or a replacement although the files do not.
    */
-  private static boolean hasDeployedInputs(AdminClient admin, Bundle bundle, Topology topology) {
+  private static boolean hasDeployedInputs(
+      SealflowClient client, Bundle bundle, Topology topology) {
+    AdminClient admin = client.getAdminClient();
     Deployment deployment = admin.getStatus().join().deployment();
     if (deployment == null) {
       return false;
     }
     Bundle deployed = ReleasedBundles.addMissingPlan(admin.downloadBundle(deployment).join());
-    boolean isEqual = RetentionChanges.areEqualApartFromRetention(deployed, bundle);
+    Bundle running =
+        CheckedChange.getRunningBundle(new ReplacementClient(client).getStatus().join(), deployed);
+    boolean isEqual = RetentionChanges.areEqualApartFromRetention(running, bundle);
+    if (!isEqual && RetentionChanges.areEqualApartFromRetention(deployed, bundle)) {
+      throw new CommandException(
+          ExitStatus.INVALID_INPUT,
+          "the pipeline runs with other shard counts; pass --replace to change them");
+    }
     if (isEqual && !deployment.withRetentionsOf(topology).equals(deployment)) {
       throw new CommandException(
           ExitStatus.INVALID_INPUT,

@@ -47,7 +47,8 @@ final class PipelineReplacer {
   }
 
   int getActiveShardCount() {
-    return PlannerOptions.parse(activeBundle.options()).shardCount();
+    return PlannerOptions.parse(CheckedChange.getRunningBundle(status, activeBundle).options())
+        .shardCount();
   }
 
   /** Prints the changes and, unless this is a dry run, switches to {@code bundle}. */
@@ -78,9 +79,13 @@ final class PipelineReplacer {
       output.printf("Version %d continues with the new retention.%n", version.number());
       return;
     }
-    output.printf(
-        "Version %d of %s is active after seal step %d.%n",
-        version.number(), checked.change().topology().name(), version.start().step());
+    if (checked.change().shardOptions() != null) {
+      output.printf("Version %d continues with the new shard counts.%n", version.number());
+    } else {
+      output.printf(
+          "Version %d of %s is active after seal step %d.%n",
+          version.number(), checked.change().topology().name(), version.start().step());
+    }
     output.flush();
     client.getAdminClient().waitUntilRestored(START_TIMEOUT).join();
     output.printf(

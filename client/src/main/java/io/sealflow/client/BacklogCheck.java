@@ -63,6 +63,10 @@ final class BacklogCheck {
       stages.clear();
       findSink(topology).outputs().forEach(output -> addOutput(cluster, output));
     }
+    // A child's start covers the input of its parents, whose output must be read too.
+    cluster.parentEnds().stream()
+        .filter(end -> stages.contains(topology.outputs().get(end.log().group().index()).stage()))
+        .forEach(end -> requiredEnds.put(end.log(), end.offset()));
     String reason =
         cluster.placements().isEmpty() && !stages.isEmpty() ? "the shards are not placed" : null;
     for (SavedInputCheck source : sources.values()) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A position between two records of a sink. It is valid on every replica, across restarts and
- * across replacements of the pipeline. Its text is opaque and safe in a URL.
+ * across replacements and reshardings. Its text is opaque and safe in a URL.
  */
 public final class Cursor {
   private static final int FORMAT_VERSION = 2;
@@ -41,7 +41,10 @@ public final class Cursor {
   /** Many answers of lookups share one cursor. */
   private @Nullable String cachedText;
 
-  /** {@code logs} has one element for each log that the sink has in {@code pipelineVersion}. */
+  /**
+   * {@code logs} has the first logs that the sink has in {@code pipelineVersion}. The others, which
+   * reshardings have added, are at their starts.
+   */
   Cursor(long sinkId, HistoryPosition history, int pipelineVersion, List<LogCursor> logs) {
     this.sinkId = sinkId;
     this.history = history;
@@ -115,7 +118,7 @@ public final class Cursor {
   }
 
   LogCursor getLog(int slot) {
-    return logs.get(slot);
+    return slot < logs.size() ? logs.get(slot) : LogCursor.atOffset(0);
   }
 
   /**
@@ -124,13 +127,16 @@ public final class Cursor {
    */
   boolean isBehind(Cursor other) {
     return pipelineVersion == other.pipelineVersion
-        ? IntStream.range(0, Math.min(logs.size(), other.logs.size()))
+        ? IntStream.range(0, other.logs.size())
             .anyMatch(slot -> getLog(slot).isBefore(other.getLog(slot)))
         : pipelineVersion < other.pipelineVersion;
   }
 
   Cursor withLog(int slot, LogCursor position) {
     List<LogCursor> moved = new ArrayList<>(logs);
+    while (moved.size() <= slot) {
+      moved.add(LogCursor.atOffset(0));
+    }
     moved.set(slot, position);
     return new Cursor(sinkId, history, pipelineVersion, moved);
   }
@@ -167,7 +173,14 @@ public final class Cursor {
   }
 
   private List<LogCursor> getPositions() {
-    return logs.stream().map(log -> new LogCursor(log.offset(), log.rowCount(), 0, 0)).toList();
+    int count = logs.size();
+    while (count > 0 && !LogCursor.atOffset(0).isBefore(logs.get(count - 1))) {
+      count--;
+    }
+    return logs.stream()
+        .limit(count)
+        .map(log -> new LogCursor(log.offset(), log.rowCount(), 0, 0))
+        .toList();
   }
 
   private byte[] encode(long checksum) {

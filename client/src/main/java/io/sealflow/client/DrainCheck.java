@@ -69,6 +69,7 @@ final class DrainCheck {
   private static Map<LogId, Long> collectEnds(
       ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
     Map<LogId, Long> ends = new TreeMap<>();
+    cluster.parentEnds().forEach(end -> ends.put(end.log(), end.offset()));
     Stream.concat(
             cluster.sources().stream().flatMap(source -> source.logs().stream()),
             nodes.values().stream().flatMap(node -> node.sourceLogs().stream()))

@@ -1,5 +1,6 @@
 package io.sealflow.client;
 
+import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.CorrectShards;
 import io.sealflow.protocol.control.ControlException;
@@ -9,12 +10,15 @@ import io.sealflow.protocol.control.ReplacementMessages.SetRetentions;
 import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
 import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.control.ReshardingMessages.ReshardingProgress;
+import io.sealflow.protocol.control.ReshardingMessages.StartResharding;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
@@ -22,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the deployed pipeline. Its futures complete on the event loop. */
@@ -39,6 +45,7 @@ public final class ReplacementClient {
    * @param topology the plan of {@code bundle}
    * @param components by name, the state with which each component starts
    * @param changesOnlyRetention whether the active version continues, with the new retentions
+   * @param shardOptions if not null, only shard counts change, as these planner options set them
    * @param jarIncompatibilities by name, why components of the active version cannot run the new
    *     jars; null if the jars are unchanged
    */
@@ -50,7 +57,22 @@ public final class ReplacementClient {
       List<String> futureDatedSources,
       List<String> sourcesSealedAhead,
       boolean changesOnlyRetention,
-      @Nullable Map<String, String> jarIncompatibilities) {}
+      @Nullable Map<String, String> shardOptions,
+      @Nullable Map<String, String> jarIncompatibilities) {
+    /** Returns this change as a new version, also if only shard counts change. */
+    public Change withNewVersion() {
+      return new Change(
+          activeVersion,
+          bundle,
+          topology,
+          components,
+          futureDatedSources,
+          sourcesSealedAhead,
+          changesOnlyRetention,
+          null,
+          jarIncompatibilities);
+    }
+  }
 
   private final EventLoop loop;
   private final SealflowClient client;
@@ -69,8 +91,9 @@ public final class ReplacementClient {
   /**
    * Switches to {@code change} at a barrier, and returns the activated version. Fails with CONFLICT
    * if the switch was refused or cancelled, in which case the active version continues. After
-   * UNAVAILABLE the outcome is unknown. A change of retentions alone needs no barrier, and returns
-   * the active version.
+   * UNAVAILABLE the outcome is unknown. A change of retentions or of shard counts alone returns the
+   * active version. Each stage is resharded by itself, so a failure may leave some with the new
+   * count.
    *
    * @param timeout the switch is cancelled if the shards have not reached the barrier by then
    */
@@ -81,6 +104,10 @@ public final class ReplacementClient {
           .sendCall(new SetRetentions(change.activeVersion, change.topology))
           .thenCompose(done -> getStatus())
           .thenApply(status -> status.getVersions().getActive());
+    }
+    Map<String, String> shardOptions = change.shardOptions;
+    if (shardOptions != null) {
+      return reshardStages(change, shardOptions, timeout);
     }
     List<BundleChunk> chunks = BundleEncoding.createChunks(change.bundle);
     Deployment planned =
@@ -110,6 +137,49 @@ public final class ReplacementClient {
                     change.futureDatedSources,
                     change.sourcesSealedAhead,
                     timeout.toMillis())));
+  }
+
+  private CompletableFuture<PipelineVersion> reshardStages(
+      Change change, Map<String, String> options, Duration timeout) {
+    return CompletableFuture.supplyAsync(() -> loop.getRandom().nextLong(), loop)
+        .thenCompose(
+            id -> {
+              StartResharding request =
+                  new StartResharding(
+                      new Resharding.Request(id, options, timeout.toMillis()),
+                      change.activeVersion,
+                      change.topology.getShardCounts());
+              return awaitOutcome(request, status -> findOutcome(request, status));
+            });
+  }
+
+  /** Returns the active version, or null while a stage is being resharded. */
+  private static @Nullable PipelineVersion findOutcome(
+      StartResharding request, VersionStatus status) {
+    List<ReshardingProgress> own =
+        status.layout().reshardings().stream()
+            .filter(each -> each.requestId() == request.request().id())
+            .toList();
+    if (own.stream().anyMatch(each -> !each.phase().isFinished())) {
+      return null;
+    }
+    if (status.layout().shardCounts().equals(request.shardCounts())) {
+      return status.getVersions().getActive();
+    }
+    if (own.isEmpty()) {
+      throw new ControlException(
+          ControlException.Code.UNAVAILABLE,
+          "the outcome of the resharding is unknown: another change has followed it");
+    }
+    throw new ControlException(
+        ControlException.Code.CONFLICT,
+        own.stream()
+            .filter(each -> each.phase() == Resharding.Phase.CANCELLED)
+            .map(
+                each ->
+                    "the resharding of stage '%s' was cancelled, and its shards continue: %s"
+                        .formatted(each.stageName(), each.cancelReason()))
+            .collect(Collectors.joining("; ")));
   }
 
   /**
@@ -172,6 +242,15 @@ public final class ReplacementClient {
   }
 
   private CompletableFuture<PipelineVersion> startReplacement(StartReplacement request) {
+    return awaitOutcome(request, status -> findOutcome(request, status));
+  }
+
+  /**
+   * Sends {@code request}, and then polls until {@code findOutcome} returns a version or throws.
+   */
+  private CompletableFuture<PipelineVersion> awaitOutcome(
+      ControlRequest<Done> request,
+      Function<VersionStatus, @Nullable PipelineVersion> findOutcome) {
     CompletableFuture<PipelineVersion> result = new CompletableFuture<>();
     var unused =
         client
@@ -180,7 +259,7 @@ public final class ReplacementClient {
             .whenComplete(
                 (done, failure) -> {
                   if (failure == null) {
-                    pollOutcome(request, result);
+                    pollOutcome(findOutcome, result);
                   } else {
                     result.completeExceptionally(failure);
                   }
@@ -188,10 +267,12 @@ public final class ReplacementClient {
     return result;
   }
 
-  private void pollOutcome(StartReplacement request, CompletableFuture<PipelineVersion> result) {
+  private void pollOutcome(
+      Function<VersionStatus, @Nullable PipelineVersion> findOutcome,
+      CompletableFuture<PipelineVersion> result) {
     var unused =
         getStatus()
-            .thenApply(status -> findOutcome(request, status))
+            .thenApply(findOutcome)
             .whenComplete(
                 (version, failure) -> {
                   if (failure != null) {
@@ -199,7 +280,7 @@ public final class ReplacementClient {
                   } else if (version != null) {
                     result.complete(version);
                   } else {
-                    loop.schedule(POLL_INTERVAL, () -> pollOutcome(request, result));
+                    loop.schedule(POLL_INTERVAL, () -> pollOutcome(findOutcome, result));
                   }
                 });
   }

@@ -142,6 +142,9 @@ public final class SinkConsumer implements AutoCloseable {
       sinkLogs = next.logs();
       schema = sinkLogs.getSchema();
       cursor = sinkLogs.createCursor(next.history(), log -> 0);
+    } else if (item instanceof SinkFetcher.AddedLogs added) {
+      sinkLogs = added.logs();
+      cursor = cursor.withHistory(added.history());
     } else if (item instanceof SinkFetcher.Failure cause) {
       failure = cause;
     } else if (item instanceof SinkFetcher.DeletedMarkers markers) {

@@ -292,9 +292,23 @@ public final class SinkConsumers {
             contained ->
                 contained
                     ? waitForVersion(
-                        options, version -> version.number() >= cursor.getPipelineVersion())
+                        options,
+                        version ->
+                            version.number() >= cursor.getPipelineVersion()
+                                && hasLogsOf(options, cursor))
                     : CompletableFuture.failedFuture(logs.createLostHistoryError(cursor)))
         .thenCompose(done -> checkSuffixes(options, cursor));
+  }
+
+  /** The logs of a cursor were added before its history position. */
+  private boolean hasLogsOf(ConsumerOptions options, Cursor cursor) {
+    return cursor.getHistory().equals(HistoryPosition.UNKNOWN)
+        || cursor.getHistory().isContainedIn(metadata)
+        || resolveSink(options)
+                .inVersion(metadata.getVersions(), cursor.getPipelineVersion())
+                .logs()
+                .size()
+            >= cursor.getLogCount();
   }
 
   /** A restore starts a timeline, so a cursor of the latest one needs no comparison. */

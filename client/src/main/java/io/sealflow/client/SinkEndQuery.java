@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -66,10 +67,17 @@ final class SinkEndQuery {
               offsets -> {
                 endOffsets.put(group, offsets);
                 if (endOffsets.size() == groups.size()) {
+                  // A log that was added after the answer for its group had no entry then.
                   end =
-                      queriedLogs.createCursor(
-                          HistoryPosition.UNKNOWN,
-                          log -> Objects.requireNonNull(endOffsets.get(log.group()))[log.index()]);
+                      queriedLogs
+                          .inVersion(metadata.getVersions(), active.number())
+                          .createCursor(
+                              HistoryPosition.UNKNOWN,
+                              log ->
+                                  new GroupOffsets(
+                                          log.group(),
+                                          Objects.requireNonNull(endOffsets.get(log.group())))
+                                      .getOffset(log.index()));
                 }
               }));
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -47,6 +48,9 @@ final class SinkFetcher {
   /** All entries of the previous version precede this item. */
   record NextVersion(SinkLogs logs, HistoryPosition history) implements Item {}
 
+  /** A resharding has appended logs to those of the version. */
+  record AddedLogs(SinkLogs logs, HistoryPosition history) implements Item {}
+
   /** The log in {@code slot}, of which nothing has been read, now starts at {@code offset}. */
   record MovedStart(int slot, long offset, @Nullable MissedRecords missed) implements Item {}
 
@@ -59,7 +63,7 @@ final class SinkFetcher {
     LOST_HISTORY
   }
 
-  private record PendingChunk(int firstSlot, FeedChunk chunk, long arrivalNanos) {}
+  private record PendingChunk(LogGroup group, FeedChunk chunk, long arrivalNanos) {}
 
   private final EventLoop loop;
   private final Feeds feeds;
@@ -75,6 +79,8 @@ final class SinkFetcher {
 
   /** By slot, the offset after the last queued entry. */
   private long[] offsets;
+
+  private final Map<LogId, Integer> slots = new HashMap<>();
 
   /** The chunks that have arrived while the start can still move. A move discards them. */
   private final List<PendingChunk> pendingChunks = new ArrayList<>();
@@ -102,9 +108,10 @@ final class SinkFetcher {
     endQuery = new SinkEndQuery(feeds, metadata, sinkLogs);
     checkTimer = loop.scheduleRepeating(CHECK_PERIOD, this::checkPosition);
     offsets =
-        IntStream.range(0, start.getLogCount())
+        IntStream.range(0, sinkLogs.logs().size())
             .mapToLong(slot -> start.getLog(slot).offset())
             .toArray();
+    indexSlots();
     advanceToRetainedEntries();
     subscribeToLogs();
     for (int millis = 2; millis < CHECK_PERIOD.toMillis(); millis *= 2) {
@@ -142,25 +149,52 @@ final class SinkFetcher {
   private void subscribeToLogs() {
     List<LogId> logs = sinkLogs.logs();
     for (LogGroup group : logs.stream().map(LogId::group).distinct().toList()) {
-      int firstSlot = logs.indexOf(group.getLog(0));
-      int logCount = (int) logs.stream().filter(log -> log.group().equals(group)).count();
+      long[] startOffsets =
+          logs.stream()
+              .filter(log -> log.group().equals(group))
+              .mapToLong(log -> offsets[getSlot(log)])
+              .toArray();
       subscriptions.add(
           feeds.subscribe(
               group,
               Feeds.ALL_LOGS,
               new FeedView.Entries(),
-              Arrays.copyOfRange(offsets, firstSlot, firstSlot + logCount),
-              chunk -> receiveChunk(firstSlot, chunk)));
+              startOffsets,
+              chunk -> receiveChunk(group, chunk)));
     }
     updatePause();
   }
 
-  private void receiveChunk(int firstSlot, FeedChunk chunk) {
+  private void indexSlots() {
+    slots.clear();
+    sinkLogs.logs().forEach(log -> slots.put(log, slots.size()));
+  }
+
+  private int getSlot(LogId log) {
+    return requireNonNull(slots.get(log));
+  }
+
+  /** Adds the logs of later reshardings, which the subscriptions begin to read by themselves. */
+  private void addNewLogs() {
+    SinkLogs current = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number());
+    if (current.logs().size() > offsets.length) {
+      sinkLogs = current;
+      offsets = Arrays.copyOf(offsets, current.logs().size());
+      indexSlots();
+      queue.add(new AddedLogs(current, HistoryPosition.getLatest(metadata)));
+    }
+  }
+
+  private void receiveChunk(LogGroup group, FeedChunk chunk) {
+    if (chunk.ranges().stream()
+        .anyMatch(range -> !slots.containsKey(group.getLog(range.logIndex())))) {
+      addNewLogs();
+    }
     if (startsAtOldest) {
-      pendingChunks.add(new PendingChunk(firstSlot, chunk, loop.getMonotonicNanos()));
+      pendingChunks.add(new PendingChunk(group, chunk, loop.getMonotonicNanos()));
       releasePendingChunks();
     } else {
-      enqueueChunk(firstSlot, chunk);
+      enqueueChunk(group, chunk);
       updatePause();
     }
   }
@@ -182,7 +216,7 @@ final class SinkFetcher {
       startsAtOldest = false;
       List<PendingChunk> released = List.copyOf(pendingChunks);
       pendingChunks.clear();
-      released.forEach(pending -> enqueueChunk(pending.firstSlot, pending.chunk));
+      released.forEach(pending -> enqueueChunk(pending.group, pending.chunk));
       updatePause();
     }
   }
@@ -194,17 +228,17 @@ final class SinkFetcher {
       pending
           .chunk
           .ranges()
-          .forEach(range -> receivedSlots.set(pending.firstSlot + range.logIndex()));
+          .forEach(range -> receivedSlots.set(getSlot(pending.group.getLog(range.logIndex()))));
     }
     return IntStream.range(0, offsets.length)
         .allMatch(slot -> receivedSlots.get(slot) || isAfterOpeningEnd(slot, offsets[slot] + 1));
   }
 
-  private void enqueueChunk(int firstSlot, FeedChunk chunk) {
+  private void enqueueChunk(LogGroup group, FeedChunk chunk) {
     HistoryPosition history = HistoryPosition.getLatest(metadata);
     int next = 0;
     for (FeedChunk.Range range : chunk.ranges()) {
-      int slot = firstSlot + range.logIndex();
+      int slot = getSlot(group.getLog(range.logIndex()));
       for (; offsets[slot] < range.toOffset(); offsets[slot]++) {
         LogEntry content = chunk.entries().get(next++);
         queuedBytes.addAndGet(FeedChunk.getSizeBytes(content));
@@ -244,11 +278,13 @@ final class SinkFetcher {
    * whether it has moved.
    */
   private boolean advanceToRetainedEntries() {
+    addNewLogs();
     boolean hasMoved = moveDeletedStarts();
     hasMoved |= skipDeletedMarkers();
     while (isVersionFinished()) {
       sinkLogs = sinkLogs.inVersion(metadata.getVersions(), sinkLogs.version().number() + 1);
       offsets = new long[sinkLogs.logs().size()];
+      indexSlots();
       queue.add(new NextVersion(sinkLogs, HistoryPosition.getLatest(metadata)));
       moveDeletedStarts();
       skipDeletedMarkers();

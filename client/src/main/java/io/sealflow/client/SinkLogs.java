@@ -74,7 +74,7 @@ record SinkLogs(
   SinkLogs getLogsOf(Cursor cursor) {
     if (cursor.getSinkId() == id && cursor.getPipelineVersion() <= versions.getActive().number()) {
       SinkLogs result = inVersion(versions, cursor.getPipelineVersion());
-      if (result.logs.size() == cursor.getLogCount()) {
+      if (result.logs.size() >= cursor.getLogCount()) {
         return result;
       }
     }
@@ -103,7 +103,13 @@ record SinkLogs(
     LogGroup group = end.log().group();
     return slot >= 0
         ? cursor.getLog(slot).offset() >= end.offset()
-        : group.kind() != LogGroup.Kind.OUTPUT || group.index() < version.outputs().end();
+        : group.kind() != LogGroup.Kind.OUTPUT
+            || (group.index() < version.outputs().end() && !isUnreadChild(end));
+  }
+
+  /** Returns whether {@code end} is in a log of this sink that a later resharding has added. */
+  private boolean isUnreadChild(LogPosition end) {
+    return end.offset() > 0 && logs.contains(end.log().group().getLog(0));
   }
 
   ConsumerException createForeignCursorError(Cursor cursor) {

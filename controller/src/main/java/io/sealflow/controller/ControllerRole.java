@@ -16,6 +16,7 @@ import io.sealflow.controller.leader.LeaderTerm;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.replacement.BarrierCoordinator;
 import io.sealflow.controller.replacement.ReplacementService;
+import io.sealflow.controller.replacement.ReshardingCoordinator;
 import io.sealflow.controller.replacement.RuleUpgrader;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.controller.replacement.VersionActivator;
@@ -190,6 +191,7 @@ public final class ControllerRole implements AutoCloseable {
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
     new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator, shardReports);
+    new ReshardingCoordinator(leader, membership.getLogCloser(), placer);
     RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership);
     new VersionRetirer(leader, shardReports);
     releasedEnds = new ReleasedRecordEnds(leader.getMetadata(), feeds);

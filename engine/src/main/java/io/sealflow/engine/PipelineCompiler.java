@@ -13,6 +13,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.topology.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -54,6 +55,13 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     @Override
     public CompiledPipeline withJars(List<byte[]> jars) {
       return new Compiled(plan.withCatalog(plan.catalog().withJars(jars)), olderSnapshots);
+    }
+
+    @Override
+    public CompiledPipeline withShardCount(int stage, int shardCount) {
+      List<Integer> counts = new ArrayList<>(plan.topology().getShardCounts());
+      counts.set(stage, shardCount);
+      return new Compiled(plan.withShardCounts(counts), olderSnapshots);
     }
 
     @Override

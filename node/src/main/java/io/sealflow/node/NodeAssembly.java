@@ -248,7 +248,8 @@ public final class NodeAssembly {
             pipeline,
             this::getShardStatuses,
             () -> worker == null ? List.of() : worker.getBarrierStatuses(),
-            () -> sequencer == null ? List.of() : sequencer.getPausedCuts()));
+            () -> sequencer == null ? List.of() : sequencer.getPausedCuts(),
+            () -> worker == null ? null : worker.createReshardingReport()));
   }
 
   private boolean hasRole(NodeRole role) {

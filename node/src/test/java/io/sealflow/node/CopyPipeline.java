@@ -86,7 +86,8 @@ final class CopyPipeline {
         replacements.replace(
             CheckedChange.check(
                     status, running, createBundle(text, shardCount), CheckedChange.Overrides.NONE)
-                .change(),
+                .change()
+                .withNewVersion(),
             TIMEOUT));
   }
 

@@ -30,6 +30,16 @@ record CostlyPipeline(
   }
 
   @Override
+  public CompiledPipeline withShardCount(int stage, int shardCount) {
+    return new CostlyPipeline(
+        delegate.withShardCount(stage, shardCount),
+        cpu,
+        evaluationNanos,
+        engineNanos,
+        snapshotMillis);
+  }
+
+  @Override
   public FeedEvaluator createEvaluator(LogGroup origin) {
     FeedEvaluator evaluator = delegate.createEvaluator(origin);
     return batches -> {

@@ -52,7 +52,7 @@ class ManyVersionsTest {
       active = waitFor(admin.downloadBundle(status.deployment()));
       CheckedChange checked =
           CheckedChange.check(status, active, createBundle(version), CheckedChange.Overrides.NONE);
-      waitFor(replacements.replace(checked.change(), TIMEOUT));
+      waitFor(replacements.replace(checked.change().withNewVersion(), TIMEOUT));
     }
 
     assertThat(readVersionField()).isEqualTo(LongStream.range(1, VERSION_COUNT).boxed().toList());

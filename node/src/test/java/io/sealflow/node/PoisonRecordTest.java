@@ -314,7 +314,7 @@ class PoisonRecordTest extends PoisonFixture {
     assertThat(await(admin.getProblems(Duration.ofSeconds(10))))
         .singleElement()
         .asString()
-        .contains("OUTDATED_RULES", "corrected jar", "[subject.out]");
+        .contains("OUTDATED_RULES", "corrected jar", "[events]");
 
     cluster.disableRuleUpgrade();
     simulation.getNodes().forEach(SimulatedNode::restart);

@@ -194,7 +194,7 @@ class ReplacementTest {
                                 phase == Replacement.Phase.PAUSING
                                     || shard.state() != BarrierStatus.State.PAUSED)));
     CompletableFuture<PipelineVersion> attempt =
-        replacements.replace(check(text, 2).change(), Duration.ofSeconds(10));
+        replacements.replace(check(text, 2).change().withNewVersion(), Duration.ofSeconds(10));
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(waitFor(replacements.getStatus()).replacement().phase()).isEqualTo(phase);
 
@@ -447,7 +447,7 @@ class ReplacementTest {
             });
 
     CompletableFuture<PipelineVersion> attempt =
-        replacements.replace(check(text, 2).change(), TIMEOUT);
+        replacements.replace(check(text, 2).change().withNewVersion(), TIMEOUT);
     simulation.runUntil(hasCheckpoint::get, TIMEOUT);
     for (int count = 0; count < 20; count++) {
       send(0, 0, 1);
@@ -486,7 +486,7 @@ class ReplacementTest {
             (_, _, message) ->
                 !(message instanceof BarrierReport report && !report.shards().isEmpty()));
     CompletableFuture<PipelineVersion> attempt =
-        replacements.replace(check(PIPELINE, 2).change(), Duration.ofSeconds(5));
+        replacements.replace(check(PIPELINE, 2).change().withNewVersion(), Duration.ofSeconds(5));
     simulation.runFor(Duration.ofSeconds(2));
     send(0, 0, 2);
     waitFor(producer.seal(MINUTE));
@@ -507,7 +507,7 @@ class ReplacementTest {
     waitFor(producer.seal(2 * MINUTE));
     simulation.runFor(Duration.ofSeconds(1));
     CompletableFuture<PipelineVersion> attempt =
-        replacements.replace(check(PIPELINE, 2).change(), TIMEOUT);
+        replacements.replace(check(PIPELINE, 2).change().withNewVersion(), TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(waitFor(replacements.getStatus()).replacement().phase())
         .isEqualTo(Replacement.Phase.COMPILING);
@@ -548,7 +548,7 @@ class ReplacementTest {
   private void replace(String text, int shardCount) {
     CheckedChange checked = check(text, shardCount);
     assertThat(checked.refusals()).isEmpty();
-    waitFor(replacements.replace(checked.change(), TIMEOUT));
+    waitFor(replacements.replace(checked.change().withNewVersion(), TIMEOUT));
     waitFor(admin.waitUntilRestored(TIMEOUT));
   }
 

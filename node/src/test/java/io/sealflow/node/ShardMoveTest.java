@@ -187,7 +187,7 @@ class ShardMoveTest {
             waitFor(admin.downloadBundle(status.deployment())),
             Bundles.create(pipeline, Map.of(PlannerOptions.SHARDS, String.valueOf(shardCount))),
             CheckedChange.Overrides.NONE);
-    return replacements.replace(checked.change(), TIMEOUT);
+    return replacements.replace(checked.change().withNewVersion(), TIMEOUT);
   }
 
   private List<Integer> getFirstShardNodes() {

@@ -38,6 +38,12 @@ public record Plan(
     return new Plan(graph, catalog, topology, stages, feeds, components);
   }
 
+  /** Returns this plan with {@code shardCounts}, which is by stage. */
+  public Plan withShardCounts(List<Integer> shardCounts) {
+    return new Plan(
+        graph, catalog, topology.withShardCounts(shardCounts), stages, feeds, keptShardings);
+  }
+
   public Plan withCatalog(OperatorCatalog newCatalog) {
     return new Plan(graph, newCatalog, topology, stages, feeds, keptShardings);
   }

@@ -85,8 +85,8 @@ class ReplaceCommandTest {
           .as(replaced.error())
           .contains("Version 2 of payments is active");
 
-      assertThat(execute("deploy", second, "--shards", 3).status()).isZero();
       assertThat(execute("deploy", first, "--dry-run").status()).isEqualTo(2);
+      reshardToTwo(second);
 
       events += formatEvent(1, 1, 8, ", \"tip\": 1") + formatEvent(2, 1, 1, ", \"tip\": 5");
       assertThat(gateway.post(EVENTS + 0, events).parseBody().get("saved").asInt()).isEqualTo(2);
@@ -108,6 +108,15 @@ class ReplaceCommandTest {
           .hasLineCount(1);
       assertThat(execute("cluster", "status").output()).contains("version 2");
     }
+  }
+
+  private void reshardToTwo(Path file) {
+    assertThat(execute("deploy", file, "--shards", 3).status()).isZero();
+    assertThat(execute("deploy", file, "--replace", "--shards", 2).output())
+        .contains("from 3 to 2 shards", "Version 2 continues");
+    assertThat(execute("deploy", file, "--replace").output()).contains("nothing was changed");
+    assertThat(execute("deploy", file, "--shards", 2).status()).isZero();
+    assertThat(execute("deploy", file, "--shards", 3).error()).contains("--replace");
   }
 
   @Test

@@ -1,21 +1,25 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.control.ReshardingMessages.ParentStatus;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.handover.CodecCheck;
+import io.sealflow.worker.handover.ReshardingParticipant;
 import io.sealflow.worker.poison.ShardProgram;
 import io.sealflow.worker.poison.SkipPoints;
 import io.sealflow.worker.progress.InputPosition;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how far a running replica may read. In order of precedence, it stops at a boundary until
- * it has a checkpoint there, where it is while its replay is suspended, or at a barrier. On its way
- * to any of these, it pauses at each of the {@link SkipPoints}.
+ * it has a checkpoint there, at the barrier of a resharding, where it is while its replay is
+ * suspended, or at the barrier of a replacement. On its way to any of these, it pauses at each of
+ * the {@link SkipPoints}.
  */
 final class InputLimit {
   /** About 5 s. Peers that stop at an earlier boundary never let the output commit. */
@@ -25,6 +29,7 @@ final class InputLimit {
   private final ShardReplica replica;
   private final Checkpointer checkpointer;
   private final BarrierParticipant barrier;
+  private final ReshardingParticipant resharding;
   private final boolean isSwitchPoint;
   private final List<String> settledComponents;
 
@@ -52,7 +57,8 @@ final class InputLimit {
       CheckpointStore store,
       ShardProgram program,
       @Nullable Frontier poisonBoundary,
-      SkipPoints skipPoints) {
+      SkipPoints skipPoints,
+      BooleanSupplier hasKnownVotes) {
     this.skipPoints = skipPoints;
     nextSkipPoint = skipPoints.findNextPoint(replica.getFrontier());
     this.context = context;
@@ -72,7 +78,25 @@ final class InputLimit {
     if (awaitsCheckpoint) {
       requestedLimit = isSwitchPoint ? program.switchPoint() : poisonBoundary;
     }
+    resharding =
+        new ReshardingParticipant(
+            context,
+            replica,
+            checkpointer,
+            () -> hasKnownVotes.getAsBoolean() && nextSkipPoint == null && !awaitsCheckpoint);
+    resharding.advance();
     applyLimit();
+  }
+
+  /** Must be called after a change of a resharding, before the replica processes further input. */
+  void advanceResharding() {
+    if (resharding.advance()) {
+      applyLimit();
+    }
+  }
+
+  @Nullable ParentStatus getParentStatus() {
+    return resharding.getStatus();
   }
 
   /** Returns null while the replica has another limit. */
@@ -95,7 +119,7 @@ final class InputLimit {
 
   /** Returns whether the replica may continue from a peer's checkpoint at {@code frontier}. */
   boolean allowsCopy(Frontier frontier) {
-    return barrier.allowsCopy(frontier);
+    return barrier.allowsCopy(frontier) && resharding.allowsCopy(frontier);
   }
 
   /** Returns true once the replica has its checkpoint at the switch point. */
@@ -103,7 +127,7 @@ final class InputLimit {
     if (awaitsCheckpoint) {
       return advanceCheckpoint();
     }
-    if (!isSuspended || context.metadata().isSwitching()) {
+    if (!isSuspended || context.isSwitching()) {
       liftLimit();
     } else if (!replica.hasInputLimit()) {
       requestedLimit = replica.getFrontier();
@@ -143,11 +167,16 @@ final class InputLimit {
 
   /** The barrier may have changed meanwhile, and its limits replace a lifted one. */
   private void applyLimit() {
-    Frontier limit =
-        nextSkipPoint == null
-                || (requestedLimit != null && nextSkipPoint.hasReached(requestedLimit))
-            ? requestedLimit
-            : nextSkipPoint;
+    Frontier limit = resharding.getLimit();
+    if (limit == null
+        || (awaitsCheckpoint
+            && requestedLimit != null
+            && context.hasReached(limit, requestedLimit))) {
+      limit = requestedLimit;
+    }
+    if (nextSkipPoint != null && (limit == null || !nextSkipPoint.hasReached(limit))) {
+      limit = nextSkipPoint;
+    }
     if (limit != null) {
       replica.setInputLimit(limit);
     } else if (replica.hasInputLimit()) {

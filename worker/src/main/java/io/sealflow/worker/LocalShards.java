@@ -17,6 +17,7 @@ import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.FinishedShard;
+import io.sealflow.worker.handover.ParentCopies;
 import io.sealflow.worker.lookup.LookupServer;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.poison.VoteRecovery;
@@ -47,6 +48,7 @@ final class LocalShards {
   private final WorkerResources resources;
   private final Disk shardsDirectory;
   private final StartedStages startedStages;
+  private final ParentCopies parentCopies;
   private final Map<ShardId, ShardHost> hosts = new LinkedHashMap<>();
   private final Map<ShardId, FinishedShard> finishedShards = new LinkedHashMap<>();
   private final Map<ShardId, FinalCheckpoint> finalCheckpoints = new LinkedHashMap<>();
@@ -69,6 +71,8 @@ final class LocalShards {
     this.resources = resources;
     this.shardsDirectory = shardsDirectory;
     startedStages = new StartedStages(shardsDirectory, node.incarnation());
+    parentCopies =
+        new ParentCopies(node.node().id(), metadata, this::createContext, this::createStore);
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
     new LookupServer(node, metadata, hosts.keySet(), this::findTable);
@@ -114,26 +118,28 @@ final class LocalShards {
 
   void onTick() {
     finalCheckpoints.values().forEach(FinalCheckpoint::onTick);
+    parentCopies.onTick();
   }
 
-  /** Must be called before any replica runs again, since later steps belong to the next version. */
-  void onVersionChange() {
+  Set<RecordKey> getCopiedParents() {
+    return parentCopies.getCopiedParents();
+  }
+
+  /** Must be called before any replica runs again, since later input belongs to the successors. */
+  void closeEndedShards() {
     for (ShardId id : List.copyOf(hosts.keySet())) {
-      if (!getVersion(id).isActive()) {
+      if (!isActive(id)) {
         ShardHost host = Objects.requireNonNull(hosts.remove(id));
         host.close();
         openFinishedShard(id, host.getStore(), host.getReport().getCommittedOffsets());
       }
     }
-    if (metadata.getHandover() == null) {
-      hosts.values().forEach(ShardHost::onHandoverEnd);
-    }
+    hosts.values().forEach(ShardHost::onHandoverChange);
     finalCheckpoints
         .entrySet()
         .removeIf(
             entry -> {
-              boolean isRetired =
-                  getVersion(entry.getKey()).state() == PipelineVersion.State.RETIRED;
+              boolean isRetired = getState(entry.getKey()) == PipelineVersion.State.RETIRED;
               if (isRetired) {
                 entry.getValue().delete();
               }
@@ -155,12 +161,13 @@ final class LocalShards {
         Objects.requireNonNull(finishedShards.remove(id)).close();
       }
     }
+    parentCopies.updateCopies();
     for (ShardPlacement placement : metadata.getShardPlacements()) {
       ShardId id = new ShardId(placement.stage(), placement.shard());
       if (!isPlacedHere(id) || hosts.containsKey(id) || finishedShards.containsKey(id)) {
         continue;
       }
-      if (getVersion(id).isActive()) {
+      if (isActive(id)) {
         startHost(pipeline, id);
       } else {
         int outputCount = createContext(id).getStage().outputs().size();
@@ -178,17 +185,28 @@ final class LocalShards {
   }
 
   private void startHost(CompiledPipeline pipeline, ShardId id) {
+    ShardContext context = createContext(id);
     ShardHost host =
         new ShardHost(
             listener -> new ShardContext(node, metadata, feeds, getTopology(), id, listener),
             resources,
-            pipeline,
+            context.isChild()
+                ? pipeline.withShardCount(id.stage(), context.getKeyRange().shardCount())
+                : pipeline,
             createStore(id),
-            old ->
-                finalCheckpoints.computeIfAbsent(old, _ -> openCheckpoint(old, createStore(old))),
+            this::getFinalCheckpoint,
             findOrigin(id));
     hosts.put(id, host);
     host.start();
+  }
+
+  private FinalCheckpoint getFinalCheckpoint(ShardId id) {
+    return finalCheckpoints.computeIfAbsent(
+        id,
+        _ ->
+            openCheckpoint(
+                id,
+                Objects.requireNonNullElseGet(parentCopies.takeStore(id), () -> createStore(id))));
   }
 
   private VoteRecovery.Origin findOrigin(ShardId id) {
@@ -203,7 +221,7 @@ final class LocalShards {
   private void openFinishedShard(ShardId id, CheckpointStore store, long[] committedOffsets) {
     finishedShards.put(
         id, new FinishedShard(createContext(id), resources.computedLogs(), committedOffsets));
-    if (getVersion(id).state() == PipelineVersion.State.HANDOVER) {
+    if (getState(id) == PipelineVersion.State.HANDOVER) {
       finalCheckpoints.computeIfAbsent(id, _ -> openCheckpoint(id, store));
     } else {
       store.deleteCheckpoint();
@@ -225,7 +243,12 @@ final class LocalShards {
 
   private @Nullable CheckpointEndpoint findEndpoint(ShardId id) {
     ShardHost host = hosts.get(id);
-    return host == null ? finalCheckpoints.get(id) : host.getTransfer();
+    if (host != null) {
+      return host.getTransfer();
+    }
+    return finalCheckpoints.containsKey(id)
+        ? finalCheckpoints.get(id)
+        : parentCopies.findEndpoint(id);
   }
 
   private void deleteRemovedShards() {
@@ -249,7 +272,7 @@ final class LocalShards {
         && !isStoredHere(id)
         && findEndpoint(id) == null
         && !finishedShards.containsKey(id)
-        && !(getVersion(id).isActive() && metadata.getShardNodes(id.stage(), id.shard()).isEmpty());
+        && !(isActive(id) && metadata.getShardNodes(id.stage(), id.shard()).isEmpty());
   }
 
   private boolean isStoredHere(ShardId id) {
@@ -264,8 +287,12 @@ final class LocalShards {
     return metadata.getShardNodes(id.stage(), id.shard()).contains(node.node().id());
   }
 
-  private PipelineVersion getVersion(ShardId id) {
-    return metadata.getVersions().getVersionOfStage(id.stage());
+  private PipelineVersion.State getState(ShardId id) {
+    return metadata.getShardState(id.stage(), id.shard());
+  }
+
+  private boolean isActive(ShardId id) {
+    return getState(id) == PipelineVersion.State.ACTIVE;
   }
 
   private Topology getTopology() {

@@ -17,7 +17,6 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
-import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.Predecessors;
 import io.sealflow.worker.lookup.TableReplica;
@@ -32,7 +31,6 @@ import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
 import io.sealflow.worker.shard.SpillSpaceException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -111,9 +109,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
           cancelDownload();
           closeReplica();
           transfer.releaseFiles();
-          if (!ShardProgram.findCustomComponents(context, pipeline).isEmpty()) {
-            poisonRecords.recoverVotes(resources.computedLogs(), origin);
-          }
+          poisonRecords.recoverVotes(resources.computedLogs(), origin);
           poisonRecords.load();
           store.loadManifest(() -> runGuarded(this::startReplica));
         });
@@ -125,8 +121,11 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     }
   }
 
-  /** The previous version's checkpoints are about to be deleted, so peers have their own. */
-  void onHandoverEnd() {
+  /** Once the predecessors' checkpoints are about to be deleted, peers have their own. */
+  void onHandoverChange() {
+    if (context.isHandoverPending()) {
+      return;
+    }
     TableReplica table = findTable();
     if (state instanceof Inheriting
         || (state instanceof Restoring restoring && restoring.restoration().isInheriting())
@@ -135,17 +134,17 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     }
   }
 
-  /** Returns null unless the replica runs and is free to read. */
-  @Nullable BarrierParticipant getBarrier() {
-    return state instanceof Running running ? running.limit().getBarrier() : null;
-  }
-
   /** Returns null unless the replica runs and belongs to a table. */
   @Nullable TableReplica findTable() {
     return state instanceof Running running
             && running.replica().getEngine() instanceof TableReplica table
         ? table
         : null;
+  }
+
+  /** Returns null unless the replica runs. */
+  @Nullable InputLimit getLimit() {
+    return state instanceof Running running ? running.limit() : null;
   }
 
   CheckpointStore getStore() {
@@ -409,17 +408,17 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private List<OutputPosition> getStartPositions() {
     Manifest manifest = store.getManifest();
-    return manifest == null ? getInitialPositions() : manifest.outputs();
+    return manifest == null ? context.getInitialPositions() : manifest.outputs();
   }
 
   private void startWithoutCheckpoint() {
     store.deleteCheckpoint();
-    if (context.getVersion().number() == 1) {
+    if (!context.inheritsState()) {
       startRunning(createInitialReplica());
-    } else if (context.metadata().getHandover() != null) {
+    } else if (context.isHandoverPending()) {
       state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
     } else {
-      startDownload("it has no checkpoint, and the previous version has been retired");
+      startDownload("it has no checkpoint, and its predecessors have been retired");
     }
   }
 
@@ -434,11 +433,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private ShardReplica createInitialReplica() {
-    return createReplica(context.getInitialFrontier(), getInitialPositions());
-  }
-
-  private List<OutputPosition> getInitialPositions() {
-    return Collections.nCopies(context.getStage().outputs().size(), OutputPosition.START);
+    return createReplica(context.getInitialFrontier(), context.getInitialPositions());
   }
 
   private ShardReplica createReplica(Frontier frontier, List<OutputPosition> positions) {
@@ -501,7 +496,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             store,
             program,
             poisonRecords.getBoundary(),
-            poisonRecords.getSkipPoints());
+            poisonRecords.getSkipPoints(),
+            poisonRecords::hasKnownVotes);
     state = new Running(replica, checkpointer, limit, null);
   }
 

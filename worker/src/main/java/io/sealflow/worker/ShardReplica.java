@@ -23,7 +23,7 @@ import io.sealflow.worker.arrival.ReadOnlyArrivalLog;
 import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.arrival.UnmatchedLogRows;
 import io.sealflow.worker.computed.SpilledEntries;
-import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.handover.ReshardingParticipant;
 import io.sealflow.worker.input.CutDriver;
 import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
 final class ShardReplica
-    implements BarrierParticipant.Target, OutputComparison.Replica, ReplicaRun {
+    implements ReshardingParticipant.Target, OutputComparison.Replica, ReplicaRun {
   // When the disk has no space for spill files, buffered rows may exceed the memory budget by these
   // factors, so that the replica can still reach and apply the step that releases them.
   private static final double INPUT_MEMORY_FACTOR = 1.5;

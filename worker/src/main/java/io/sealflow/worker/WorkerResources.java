@@ -55,7 +55,7 @@ record WorkerResources(
       ShardContext shard, CompiledPipeline pipeline, StageEngine.Context context) {
     return shard.getStage().mode() == Stage.Mode.TABLE
         ? TableReplica.create(shard, context.spillDirectory(), context.memoryBudget())
-        : pipeline.createEngine(shard.id().stage(), shard.id().shard(), context);
+        : pipeline.createEngine(shard.id().stage(), shard.getKeyRange().shard(), context);
   }
 
   /** {@code engine} is what {@link #createEngine} has returned for a shard of a table. */

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.BarrierStatus;
+import io.sealflow.protocol.control.ReshardingMessages.ReshardingReport;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -19,6 +20,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
@@ -151,19 +153,35 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     return getBarriers().map(BarrierParticipant::getStatus).filter(Objects::nonNull).toList();
   }
 
+  /** Returns this node's part in the running reshardings, with the sequence number 0. */
+  public ReshardingReport createReshardingReport() {
+    return new ReshardingReport(
+        node.incarnation(),
+        0,
+        getLimits().map(InputLimit::getParentStatus).filter(Objects::nonNull).toList(),
+        shards.getCopiedParents());
+  }
+
   private void onMetadataChange(MetadataChange change) {
-    boolean hasVersionChanged = change.affects(RecordKey.Kind.PIPELINE_VERSION);
+    boolean hasVersionChanged =
+        change.affects(RecordKey.Kind.PIPELINE_VERSION)
+            || change.affects(RecordKey.Kind.SHARD_GENERATION)
+            || change.affects(RecordKey.Kind.STAGE_HANDOVER);
     if (hasVersionChanged) {
-      shards.onVersionChange();
+      shards.closeEndedShards();
     }
-    if (hasVersionChanged || change.affects(RecordKey.Kind.SHARD_PLACEMENT)) {
+    boolean hasReshardingChanged = change.affects(RecordKey.Kind.RESHARDING);
+    if (hasVersionChanged
+        || hasReshardingChanged
+        || change.affects(RecordKey.Kind.SHARD_PLACEMENT)) {
       hasPlacementChanged = true;
       node.loop().execute(this::updateShards);
     }
     if (change.affects(RecordKey.Kind.POISON_DECISIONS)) {
       shards.getHosts().forEach(ShardHost::onPoisonDecision);
     }
-    if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+    if (hasReshardingChanged || change.affects(RecordKey.Kind.REPLACEMENT)) {
+      getLimits().forEach(InputLimit::advanceResharding);
       getBarriers().forEach(BarrierParticipant::onReplacementChange);
       if (switchTimer == null) {
         switchTimer = node.loop().scheduleRepeating(SWITCH_TICK, this::onSwitchTick);
@@ -176,7 +194,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   private void onSwitchTick() {
     getBarriers().forEach(BarrierParticipant::advanceCheckpoint);
-    if (switchTimer != null && !metadata.isSwitching()) {
+    getLimits().forEach(InputLimit::advanceResharding);
+    if (switchTimer != null
+        && !metadata.isSwitching()
+        && Resharding.getRunning(metadata).isEmpty()) {
       switchTimer.cancel();
       switchTimer = null;
     }
@@ -197,8 +218,12 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     return shards.getHosts().stream().map(ShardHost::getReport);
   }
 
+  private Stream<InputLimit> getLimits() {
+    return shards.getHosts().stream().map(ShardHost::getLimit).filter(Objects::nonNull);
+  }
+
   private Stream<BarrierParticipant> getBarriers() {
-    return shards.getHosts().stream().map(ShardHost::getBarrier).filter(Objects::nonNull);
+    return getLimits().map(InputLimit::getBarrier).filter(Objects::nonNull);
   }
 
   /** Returns the size of the largest checkpoint, without its spill files. */

@@ -47,9 +47,10 @@ public record WorkerSettings(
   long getOutputBudgetBytes(ShardContext shard) {
     IdRange stages = shard.getVersion().stages();
     int outputCount =
-        shard.topology().stages().subList(stages.start(), stages.end()).stream()
-            .filter(stage -> stage.mode().hasWrittenOutputs())
-            .mapToInt(stage -> stage.shardCount() * stage.outputs().size())
+        stages.stream()
+            .mapToObj(shard.metadata().getVersions()::getShards)
+            .filter(shards -> shards.stage().mode().hasWrittenOutputs())
+            .mapToInt(shards -> shards.getLatestShards().size() * shards.stage().outputs().size())
             .sum();
     return memoryBudgetBytes / Math.max(1, outputCount);
   }

@@ -62,7 +62,7 @@ final class FakePipeline implements CompiledPipeline {
       @Override
       public Evaluation evaluate(List<byte[]> batches) {
         Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
-        return (feed, shard) -> {
+        return (feed, shard, _) -> {
           int stage = TOPOLOGY.feeds().get(feed).stage();
           int shardCount = getShardCount(stage);
           boolean takesAllRows = TOPOLOGY.stages().get(stage).mode().readsOneLog();

@@ -31,6 +31,7 @@ public final class StatusRedaction {
         status.pipelineVersion(),
         null,
         status.placements(),
+        status.parentEnds(),
         status.sources().stream().map(StatusRedaction::redactSource).toList(),
         status.lastStep(),
         status.alarms().stream()

@@ -133,6 +133,9 @@ public final class StatusService {
         metadata.getDeployment() == null ? 0 : metadata.getVersions().getActive().number(),
         ReplacementStatus.of(metadata.getReplacement()),
         metadata.getActivePlacements(),
+        metadata.getDeployment() == null
+            ? List.of()
+            : metadata.getVersions().getParentEnds(metadata.getVersions().getActive()),
         progress.getSourceStatuses(),
         metadata.getLastStep(),
         shardReports.getAlarms());

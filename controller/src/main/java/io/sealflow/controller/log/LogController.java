@@ -28,7 +28,6 @@ import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.LogAccess;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
-import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealLimits;
@@ -232,7 +231,7 @@ final class LogController {
     WrittenLog stored = producer == null ? next : archiveDigests(producer, next, transaction);
     transaction.put(new WrittenLogRecord(stored));
     if (next.status() == Status.OPEN) {
-      transaction.require(Replacement.KEY);
+      LogAccess.getFinalityKeys(id, context.getMetadata()).forEach(transaction::require);
     }
     if (producer != null) {
       transaction.require(producer.getKey());

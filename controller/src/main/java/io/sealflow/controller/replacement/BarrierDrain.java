@@ -54,7 +54,10 @@ final class BarrierDrain {
     Comparator<LogEnd> order =
         Comparator.comparingLong(LogEnd::offset)
             .thenComparing(LogEnd::getRecordEndOrDefault, RecordEnd.BY_PRECISION.reversed());
-    known.forEach(end -> ends.merge(end.log(), end, BinaryOperator.maxBy(order)));
+    Stream.concat(
+            known,
+            metadata.getVersions().getParentEnds(metadata.getVersions().getActive()).stream())
+        .forEach(end -> ends.merge(end.log(), end, BinaryOperator.maxBy(order)));
   }
 
   static String describeShard(Topology topology, ShardPlacement placement) {
@@ -104,9 +107,7 @@ final class BarrierDrain {
           IntStream.range(0, Math.max(input.offsets().length, barrier.getOffsets(group).length))
               .allMatch(index -> input.getOffset(index) == barrier.getOffset(group.getLog(index)));
       case OUTPUT ->
-          IntStream.range(
-                  0,
-                  topology.stages().get(topology.outputs().get(group.index()).stage()).shardCount())
+          IntStream.range(0, metadata.getVersions().getWriters(group).getLogCount())
               .filter(index -> !stage.mode().readsOneLog() || index == shard)
               .allMatch(index -> hasEnd(group.getLog(index), input.getOffset(index)));
       // The base offset is the end of the log once the controllers have closed it.

@@ -18,6 +18,7 @@ import io.sealflow.protocol.control.ReplacementMessages.SetRetentions;
 import io.sealflow.protocol.control.ReplacementMessages.StartReplacement;
 import io.sealflow.protocol.control.ReplacementMessages.UploadReplacementChunk;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.control.ReshardingMessages.StartResharding;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.BundleChunk;
@@ -31,6 +32,8 @@ import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
+import io.sealflow.protocol.metadata.ShardOptions;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -47,6 +50,7 @@ public final class ReplacementService {
   private final Deployer deployer;
   private final ShardReports shardReports;
   private final VersionActivator activator;
+  private final ReshardingService reshardings;
 
   public ReplacementService(
       LeaderContext context,
@@ -57,7 +61,13 @@ public final class ReplacementService {
     this.shardReports = shardReports;
     this.activator = activator;
     metadata = context.getMetadata();
+    reshardings = new ReshardingService(metadata, context.getLoop().getRandom());
     MetadataStore store = context.getStore();
+    context.setCallHandler(
+        StartResharding.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                store, call, transaction -> startResharding(request, call, transaction)));
     context.setCallHandler(
         UploadReplacementChunk.class,
         (request, call) ->
@@ -78,7 +88,8 @@ public final class ReplacementService {
         (_, call) -> {
           // A deposed leader may report a running replacement, but no outcome that is outdated.
           Replacement replacement = metadata.getReplacement();
-          if (replacement != null && !replacement.phase().isFinished()) {
+          if ((replacement != null && !replacement.phase().isFinished())
+              || !Resharding.getRunning(metadata).isEmpty()) {
             call.reply(createStatus());
           } else {
             CallTransactions.commitAndReply(store, call, _ -> createStatus());
@@ -100,7 +111,8 @@ public final class ReplacementService {
         deployment.storedTopology().sinks().stream()
             .map(Sink::name)
             .filter(this::hasDeletedRecords)
-            .toList());
+            .toList(),
+        reshardings.describeLayout());
   }
 
   private boolean hasDeletedRecords(String sink) {
@@ -158,6 +170,7 @@ public final class ReplacementService {
               .formatted(running.version().number(), running.version().fingerprint()));
     }
     transaction.require(Replacement.KEY);
+    reshardings.requireNoResharding(transaction);
   }
 
   private void requireActiveVersion(int expectedNumber) {
@@ -180,6 +193,19 @@ public final class ReplacementService {
     if (!changed.equals(deployment)) {
       call.requireUnchangedSinceEarlierAttempt(Deployment.KEY);
       transaction.put(changed);
+    }
+    return new Done();
+  }
+
+  private Done startResharding(
+      StartResharding request, LeaderContext.IncomingCall<Done> call, Transaction transaction) {
+    TopologyLookup.requireDeployment(metadata);
+    if (!reshardings.hasStarted(request.request())) {
+      requireNoReplacement(transaction);
+      requireActiveVersion(request.activeVersion());
+      requireRunningShards();
+      call.requireUnchangedSinceEarlierAttempt(ShardOptions.KEY);
+      reshardings.startResharding(request, transaction);
     }
     return new Done();
   }

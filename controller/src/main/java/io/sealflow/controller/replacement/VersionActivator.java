@@ -68,6 +68,7 @@ public final class VersionActivator {
     }
     // The active version's shards have checkpoints of their own at the barrier.
     VersionRetirer.retirePreviousVersion(metadata, transaction);
+    ReshardingService.deleteRecords(metadata, transaction);
     transaction
         .requireLastStep()
         .put(replacement.withPhase(Replacement.Phase.ACTIVATED))

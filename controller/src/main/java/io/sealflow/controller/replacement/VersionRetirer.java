@@ -10,18 +10,21 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Handover;
+import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.metadata.StageHandover;
 import io.sealflow.protocol.topology.Stage;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * Frees what earlier pipeline versions hold: their checkpoints once the active version has its own,
- * and each shard once its output logs are truncated to their ends.
+ * Frees what ended shards hold: their checkpoints once their successors have their own, and each
+ * shard once its output logs are truncated to their ends.
  */
 public final class VersionRetirer {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -48,7 +51,7 @@ public final class VersionRetirer {
   }
 
   private void retireVersions() {
-    if (isCommitting || metadata.getReplacement() == null) {
+    if (isCommitting || metadata.getDeployment() == null) {
       return;
     }
     Transaction transaction = context.getStore().beginTransaction();
@@ -59,6 +62,7 @@ public final class VersionRetirer {
       transaction.delete(Handover.KEY);
       active.forEach(placement -> transaction.require(placement.getKey()));
     }
+    endStageHandovers(active, transaction);
     deleteEmptyShards(transaction);
     if (!transaction.isEmpty()) {
       isCommitting = true;
@@ -66,16 +70,34 @@ public final class VersionRetirer {
     }
   }
 
+  private void endStageHandovers(List<ShardPlacement> active, Transaction transaction) {
+    for (StageHandover handover :
+        metadata.getRecords(RecordKey.Kind.STAGE_HANDOVER, StageHandover.class)) {
+      List<ShardPlacement> children =
+          active.stream().filter(placement -> placement.stage() == handover.stage()).toList();
+      if (handover.keepsParents()
+          && children.stream().allMatch(child -> reports.countCheckpoints(child) >= QUORUM)) {
+        transaction.put(new StageHandover(handover.stage(), handover.starts(), false));
+        children.forEach(child -> transaction.require(child.getKey()));
+      }
+    }
+  }
+
   private void deleteEmptyShards(Transaction transaction) {
     PipelineVersions versions = metadata.getVersions();
-    Map<Integer, Map<LogId, Long>> endsByVersion = new HashMap<>();
-    for (ShardPlacement placement : metadata.getShardPlacements()) {
-      PipelineVersion version = versions.getVersionOfStage(placement.stage());
-      if (version.state() != PipelineVersion.State.RETIRED) {
-        continue;
-      }
-      Map<LogId, Long> ends =
-          endsByVersion.computeIfAbsent(version.number(), _ -> version.getEndOffsets());
+    List<ShardPlacement> retired =
+        metadata.getShardPlacements().stream()
+            .filter(
+                each ->
+                    metadata.getShardState(each.stage(), each.shard())
+                        == PipelineVersion.State.RETIRED)
+            .toList();
+    if (retired.isEmpty()) {
+      return;
+    }
+    Map<LogId, Long> ends =
+        versions.getOutputEnds().stream().collect(Collectors.toMap(LogEnd::log, LogEnd::offset));
+    for (ShardPlacement placement : retired) {
       Stage stage = versions.topology().stages().get(placement.stage());
       if (stage.mode().hasWrittenOutputs()
           || stage.outputs().stream()

@@ -18,7 +18,6 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
-import io.sealflow.protocol.topology.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -182,8 +181,8 @@ public final class StepCommitter {
   private int getMaxShardCount() {
     PipelineVersions versions = context.getMetadata().getVersions();
     IdRange ids = versions.getActive().stages();
-    return versions.topology().stages().subList(ids.start(), ids.end()).stream()
-        .mapToInt(Stage::shardCount)
+    return ids.stream()
+        .map(stage -> versions.getShards(stage).getLatestShards().size())
         .max()
         .orElse(1);
   }

@@ -7,14 +7,17 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -92,7 +95,7 @@ public final class ShardPlacer {
     metadata.getShardPlacements().stream()
         .filter(
             placement ->
-                versions.getVersionOfStage(placement.stage()).state()
+                metadata.getShardState(placement.stage(), placement.shard())
                     == PipelineVersion.State.RETIRED)
         .forEach(placement -> replaceReplica(placement, loads, transaction));
     if (!transaction.isEmpty()) {
@@ -113,8 +116,26 @@ public final class ShardPlacer {
   /** Places all shards of {@code version}, or none if the cluster has too few workers. */
   public void placeVersion(Topology topology, PipelineVersion version, Transaction transaction) {
     new VersionPlacer(metadata, new WorkerLoads(context, reports, List.of()), topology)
-        .placeShards(version)
+        .placeShards(
+            version.stages().toList(),
+            stage -> new IdRange(0, topology.stages().get(stage).shardCount()))
         .forEach(transaction::put);
+  }
+
+  /**
+   * Returns the placements of the new {@code shards}, or none if the cluster has too few workers.
+   */
+  public List<ShardPlacement> placeChildren(Resharding resharding, IdRange shards) {
+    List<ShardPlacement> counted = new ArrayList<>(metadata.getActivePlacements());
+    for (Resharding running : Resharding.getRunning(metadata)) {
+      counted.removeIf(placement -> running.stages().contains(placement.stage()));
+      if (!running.getKey().equals(resharding.getKey())) {
+        counted.addAll(running.children());
+      }
+    }
+    return new VersionPlacer(
+            metadata, new WorkerLoads(context, reports, counted), metadata.getVersions().topology())
+        .placeShards(resharding.stages(), _ -> shards);
   }
 
   private void replaceReplica(

@@ -32,11 +32,13 @@ public final class ShardRepairCheck {
   /** Returns whether all input after the checkpoint of {@code status} is retained. */
   static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
     PipelineVersion version = metadata.getVersions().getVersionOfStage(status.stage());
-    if (!version.isActive()) {
+    if (metadata.getShardState(status.stage(), status.shard()) != PipelineVersion.State.ACTIVE) {
       // The replica only stores its output logs. Reports to the leader omit hasPendingWork.
       return !status.hasPendingWork() && status.rebuildProgress() == 0;
     }
-    if (status.checkpoint() == null && version.number() > 1) {
+    boolean isChild =
+        !metadata.getVersions().getShards(status.stage()).getParents(status.shard()).isEmpty();
+    if (status.checkpoint() == null && (version.number() > 1 || isChild)) {
       return false;
     }
     ShardInputs inputs =

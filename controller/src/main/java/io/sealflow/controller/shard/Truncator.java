@@ -17,6 +17,7 @@ import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
@@ -97,12 +98,13 @@ public final class Truncator {
         .keySet()
         .retainAll(placements.stream().map(ShardPlacement::getKey).collect(Collectors.toSet()));
     TruncationLimits limits = new TruncationLimits(metadata.getLastStep());
-    Map<LogId, Long> committedEnds = getEndsOfEarlierVersions();
+    Map<LogId, Long> committedEnds = getFinalEnds();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     RecordEnds recordEnds = new RecordEnds();
     releasedEnds.beginRound();
-    metadata.getVersions().versions().stream()
-        .flatMap(version -> version.outputEnds().stream())
+    metadata
+        .getVersions()
+        .getOutputEnds()
         .forEach(end -> recordEnds.addPrefix(end.log(), end.offset(), end.getRecordEndOrDefault()));
     for (ShardPlacement placement : placements) {
       transaction.require(placement.getKey());
@@ -137,7 +139,7 @@ public final class Truncator {
     }
   }
 
-  private Map<LogId, Long> getEndsOfEarlierVersions() {
+  private Map<LogId, Long> getFinalEnds() {
     Map<LogId, Long> ends = new HashMap<>();
     PipelineVersions versions = metadata.getVersions();
     for (PipelineVersion version : versions.versions()) {
@@ -145,9 +147,9 @@ public final class Truncator {
         versions
             .getWrittenLogs(version)
             .forEach(log -> ends.put(log, metadata.getWrittenLog(log).baseOffset()));
-        ends.putAll(version.getEndOffsets());
       }
     }
+    versions.getOutputEnds().forEach(end -> ends.put(end.log(), end.offset()));
     return ends;
   }
 
@@ -155,10 +157,13 @@ public final class Truncator {
   private void addShardLimits(
       Topology topology, ShardPlacement placement, TruncationLimits limits) {
     ShardInputs inputs = new ShardInputs(topology, locator, placement.stage(), placement.shard());
+    // The activation of a resharding relies on the offsets that it has checked.
     long[] allowed =
-        shards
-            .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
-            .updateAllowedVector(placement, inputs);
+        Resharding.isCheckpointing(metadata, placement.stage())
+            ? inputs.getTruncationVector(metadata)
+            : shards
+                .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
+                .updateAllowedVector(placement, inputs);
     inputs.lowerLimits(allowed, limits);
     excessOffsetCount += allowed.length;
   }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -15,11 +15,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
- * Chooses the first workers of a pipeline version's shards. A replica stays on a node that holds
- * its state in the running version, unless that would spread a resized stage unevenly.
+ * Chooses the first workers of the shards of a pipeline version or a resharding. A replica stays on
+ * a node that holds its state in the running version, unless that would spread a resized stage
+ * unevenly.
  */
 final class VersionPlacer {
 
@@ -30,7 +32,7 @@ final class VersionPlacer {
   /** By stage name, the shards of the running version. */
   private final Map<String, List<ShardPlacement>> runningShards;
 
-  /** {@code loads} must count no replica. */
+  /** {@code loads} must not count the replicas that the new shards replace. */
   VersionPlacer(ClusterMetadata metadata, WorkerLoads loads, Topology topology) {
 
     this.loads = loads;
@@ -58,30 +60,30 @@ final class VersionPlacer {
   }
 
   /** Returns no placement if there are too few workers. */
-  List<ShardPlacement> placeShards(PipelineVersion version) {
+  List<ShardPlacement> placeShards(List<Integer> stages, IntFunction<IdRange> getShards) {
     if (NodeRecord.countProcesses(candidates) < REPLICA_COUNT
         || candidates.stream().noneMatch(NodeRecord::live)) {
       return List.of();
     }
     List<ShardPlacement> kept = new ArrayList<>();
-    for (int stage = version.stages().start(); stage < version.stages().end(); stage++) {
-      for (int shard = 0; shard < topology.stages().get(stage).shardCount(); shard++) {
-        kept.add(keepReplicas(stage, shard));
-      }
+    for (int stage : stages) {
+      IdRange shards = getShards.apply(stage);
+      shards.stream().forEach(shard -> kept.add(keepReplicas(stage, shards, shard)));
     }
     return kept.stream().map(this::addReplicas).toList();
   }
 
   /** Returns the nodes that stay, of the running shard that holds the first keys of this one. */
-  private ShardPlacement keepReplicas(int stageId, int shard) {
+  private ShardPlacement keepReplicas(int stageId, IdRange shards, int shard) {
     Stage stage = topology.stages().get(stageId);
     List<ShardPlacement> running = runningShards.getOrDefault(stage.name(), List.of());
     List<Integer> nodes = new ArrayList<>();
     if (!running.isEmpty()) {
-      int maxCount = Math.ceilDiv(REPLICA_COUNT * stage.shardCount(), candidates.size());
-      for (int nodeId : running.get(shard * running.size() / stage.shardCount()).nodes()) {
+      int maxCount = Math.ceilDiv(REPLICA_COUNT * shards.size(), candidates.size());
+      for (int nodeId :
+          running.get((shard - shards.start()) * running.size() / shards.size()).nodes()) {
         boolean isEligible = candidates.stream().anyMatch(node -> node.spec().id() == nodeId);
-        if (running.size() == stage.shardCount()
+        if (running.size() == shards.size()
             || (isEligible && loads.getStageCount(stageId, nodeId) < maxCount)) {
           nodes.add(nodeId);
           loads.addReplicas(stageId, nodeId, 1);

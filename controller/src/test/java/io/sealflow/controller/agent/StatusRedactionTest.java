@@ -33,6 +33,7 @@ class StatusRedactionTest {
             1,
             null,
             List.of(),
+            List.of(),
             List.of(source),
             1,
             List.of(new ClusterStatus.Alarm(0, 0, 1, FAILURE)));

@@ -35,8 +35,11 @@ import java.util.Objects;
 public final class OriginEvaluator implements FeedEvaluator {
   /** Computes the rows of one feed. */
   private interface FeedProgram {
-    FeedRows evaluate(InlineProgram.Evaluation streams);
+    FeedRows evaluate(InlineProgram.Evaluation streams, int shardCount);
   }
+
+  /** A stage has two shard counts while it is being resharded. */
+  private record Division(int feed, int shardCount) {}
 
   private final Plan plan;
   private final InlineProgram program;
@@ -90,9 +93,9 @@ public final class OriginEvaluator implements FeedEvaluator {
             new Shuffle.Records(sink.stream(), fields, List.of(), shardFields, List.of()), stage);
       }
       case Shuffle.Errors _ ->
-          streams -> {
+          (streams, shardCount) -> {
             int[] columns = Batches.getRange(0, ErrorSink.SCHEMA.size());
-            return FeedRows.divide(getErrors(streams), columns, stage.shardCount(), null);
+            return FeedRows.divide(getErrors(streams), columns, shardCount, null);
           };
     };
   }
@@ -119,14 +122,14 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
     boolean isInherited = stage.mode() == Stage.Mode.INHERITED_ORDER;
-    return streams -> {
+    return (streams, shardCount) -> {
       Rows rows = streams.getVersionedRows(records.stream()).project(columns);
       return FeedRows.divide(
           records.subsets().isEmpty()
               ? rows
               : rows.appendColumn(() -> createMask(streams, records)),
           shardColumns,
-          isInherited ? 1 : stage.shardCount(),
+          isInherited ? 1 : shardCount,
           () -> streams.getStoredIndexes(records.stream()));
     };
   }
@@ -141,11 +144,11 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream()
             .mapToInt(combiner.getPartialSchema()::requireIndex)
             .toArray();
-    return streams -> {
+    return (streams, shardCount) -> {
       Batch combined = adaptive.tryCombine(streams.getRows(records.stream()));
       return combined == null
-          ? uncombined.evaluate(streams)
-          : FeedRows.divide(Rows.of(combined), shardColumns, stage.shardCount(), null);
+          ? uncombined.evaluate(streams, shardCount)
+          : FeedRows.divide(Rows.of(combined), shardColumns, shardCount, null);
     };
   }
 
@@ -185,11 +188,18 @@ public final class OriginEvaluator implements FeedEvaluator {
             batches.stream().map(this::appendNullColumns).toList(), decodedColumns, arena);
     InlineProgram.Evaluation streams =
         program.evaluate(Rows.of(input, requiredColumns, columnCount, arena));
-    Map<Integer, FeedRows> results = new HashMap<>();
-    return (feed, shard) ->
-        results
-            .computeIfAbsent(feed, _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams))
-            .encodeShard(shard, encoder);
+    Map<Division, FeedRows> results = new HashMap<>();
+    return (feed, shard, shardCount) -> {
+      int count =
+          shardCount == PLANNED_SHARD_COUNT
+              ? plan.topology().stages().get(plan.topology().feeds().get(feed).stage()).shardCount()
+              : shardCount;
+      return results
+          .computeIfAbsent(
+              new Division(feed, count),
+              _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams, count))
+          .encodeShard(shard, encoder);
+    };
   }
 
   /** Replicas accept a producer's batch that lacks the last fields if those are optional. */

@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.StageShards;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -112,7 +113,7 @@ final class LocalReader {
     SealStep step = steps.get(nextStepIndex);
     return stage.feeds().stream()
             .filter(feed -> topology.feeds().get(feed).awaited())
-            .allMatch(feed -> topology.coversStep(getPosition(feed), step))
+            .allMatch(feed -> coversStep(getPosition(feed), step))
         ? step
         : null;
   }
@@ -130,6 +131,13 @@ final class LocalReader {
       }
     }
     return new GroupPosition(origin, offsets, completedSteps);
+  }
+
+  private boolean coversStep(GroupPosition position, SealStep step) {
+    LogGroup origin = position.group();
+    return origin.kind() == LogGroup.Kind.SOURCE
+        ? position.hasReached(step.getOffsets(origin.index()))
+        : new StageShards(getWriter(origin), List.of()).coversStep(position, step);
   }
 
   private int getLogCount(LogGroup origin) {

@@ -120,22 +120,30 @@ final class ShardSnapshots {
     return SnapshotFormat.readContents(input, version, restorer).andThen(this::finishRestore);
   }
 
-  SlicedIo restoreSections(InheritedState inherited, boolean hasNegativeZeroKeys) {
-    awaitsFirstStep = true;
-    restoreSources(inherited.closedSources());
+  SlicedIo restoreSections(InheritedState inherited, boolean convertsZeroKeys) {
+    boolean hasNegativeZeroKeys = convertsZeroKeys && !inherited.isSamePlan();
+    if (!inherited.isSamePlan()) {
+      awaitsFirstStep = true;
+      restoreSources(inherited.closedSources());
+    }
     return SlicedIo.forEach(
             inherited.snapshots(),
             snapshot -> {
               int version = snapshot.input().readInt();
               SnapshotFormat.requireVersion(version);
               SnapshotFormat.Header header = SnapshotFormat.readHeader(snapshot.input(), version);
-              restoreInputTimes(header, inherited.restoredComponents()::contains);
+              // All parents of a shard have applied the same steps.
+              if (inherited.isSamePlan() && snapshot.equals(inherited.snapshots().getFirst())) {
+                awaitsFirstStep = header.awaitsFirstStep();
+                restoreSources(header.closedSources());
+              }
+              restoreInputTimes(header, inherited::isRestored);
               var origin =
                   new SectionRestorer.Origin(
                       header.keys(),
                       snapshot.spillDirectory(),
                       false,
-                      inherited.restoredComponents()::contains,
+                      inherited::isRestored,
                       hasNegativeZeroKeys
                           ? ZeroKeyMerger::normalizeZeros
                           : UnaryOperator.identity());

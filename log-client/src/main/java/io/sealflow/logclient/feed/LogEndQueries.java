@@ -11,13 +11,13 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.Replication;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Implements {@link Feeds#queryEnds}. An entry is stored on a quorum, but one replica that knows of
@@ -54,11 +54,7 @@ final class LogEndQueries {
   }
 
   EventLoop.Timer startQuery(long queryId, LogGroup group, Consumer<long[]> onEnds) {
-    List<Map<Integer, Report>> reports =
-        Stream.<Map<Integer, Report>>generate(HashMap::new)
-            .limit(locator.getLogCount(group))
-            .toList();
-    queries.put(queryId, new Query(group, reports, onEnds));
+    queries.put(queryId, new Query(group, new ArrayList<>(), onEnds));
     sendRequests(queryId, MIN_RETRY_DELAY);
     return () -> queries.remove(queryId);
   }
@@ -68,6 +64,10 @@ final class LogEndQueries {
     if (query == null) {
       return;
     }
+    // A resharding adds logs, and ends those that have been reported.
+    while (query.reports.size() < locator.getLogCount(query.group)) {
+      query.reports.add(new HashMap<>());
+    }
     getPendingLogs(query).stream()
         .flatMap(log -> locator.getLastReplicaNodes(log).stream())
         .distinct()
@@ -76,9 +76,10 @@ final class LogEndQueries {
     loop.schedule(retryDelay, () -> sendRequests(queryId, nextDelay));
   }
 
-  private static List<LogId> getPendingLogs(Query query) {
+  private List<LogId> getPendingLogs(Query query) {
     return IntStream.range(0, query.reports.size())
         .mapToObj(query.group::getLog)
+        .filter(log -> locator.findEndOffset(log).isEmpty())
         .filter(log -> !isEndKnown(query.reports.get(log.index())))
         .toList();
   }
@@ -99,7 +100,9 @@ final class LogEndQueries {
 
   private void handleReply(Peer peer, LogEnds reply) {
     Query query = queries.get(reply.queryId());
-    if (query == null || reply.endOffsets().length != query.reports.size()) {
+    if (query == null
+        || reply.endOffsets().length != query.reports.size()
+        || locator.getLogCount(query.group) != query.reports.size()) {
       return;
     }
     for (int logIndex = 0; logIndex < query.reports.size(); logIndex++) {
@@ -111,7 +114,13 @@ final class LogEndQueries {
     if (getPendingLogs(query).isEmpty()) {
       queries.remove(reply.queryId());
       query.onEnds.accept(
-          query.reports.stream().mapToLong(LogEndQueries::getCommittedOffset).toArray());
+          IntStream.range(0, query.reports.size())
+              .mapToLong(
+                  index ->
+                      locator
+                          .findEndOffset(query.group.getLog(index))
+                          .orElseGet(() -> getCommittedOffset(query.reports.get(index))))
+              .toArray());
     }
   }
 }

@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,17 +145,34 @@ final class LogRoutes {
   }
 
   /**
+   * Starts to read the logs that have been added. Those of a resharding's children follow when
+   * their parents' logs have been taken to their ends.
+   *
+   * @param hasChunk whether a chunk has arrived and has not been taken
+   */
+  void addNewLogs(BooleanSupplier hasChunk) {
+    while (onlyLogIndex == Feeds.ALL_LOGS && routes.size() < locator.getLogCount(group)) {
+      boolean hasParents =
+          !routes.isEmpty() && locator.findEndOffset(routes.get(routes.size() - 1).log).isPresent();
+      if (hasParents
+          && (hasChunk.getAsBoolean()
+              || routes.stream()
+                  .anyMatch(
+                      route -> route.offset < locator.findEndOffset(route.log).orElseThrow()))) {
+        return;
+      }
+      IntStream.range(routes.size(), locator.getGenerationEnd(group, routes.size()))
+          .forEach(this::addRoute);
+    }
+  }
+
+  /**
    * Returns whether the server of any log has changed.
    *
    * @param isChunkExpected by node, whether its logs stay on it as long as it is their replica
    */
   boolean chooseServers(Review review, IntPredicate isResponsive, IntPredicate isChunkExpected) {
-    if (onlyLogIndex == Feeds.ALL_LOGS) {
-      int logCount = locator.getLogCount(group);
-      while (routes.size() < logCount) {
-        addRoute(routes.size());
-      }
-    }
+
     boolean hasChanged = false;
     for (Route route : routes) {
       if (review == Review.ALL
@@ -266,8 +285,15 @@ final class LogRoutes {
   }
 
   private boolean hasMoved(Route route, long offset) {
-    List<Integer> replicas = locator.getReplicaNodes(route.log, offset);
+    List<Integer> replicas = getReplicaNodes(route, offset);
     return !replicas.isEmpty() && !replicas.equals(route.replicas);
+  }
+
+  /** A log that has been read to its end needs no server. */
+  private List<Integer> getReplicaNodes(Route route, long offset) {
+    return route.offset < locator.findEndOffset(route.log).orElse(Long.MAX_VALUE)
+        ? locator.getReplicaNodes(route.log, offset)
+        : List.of();
   }
 
   private Route getRoute(FeedChunk.Range range) {
@@ -288,7 +314,7 @@ final class LogRoutes {
   }
 
   private void updateReplicas(Route route) {
-    List<Integer> replicas = locator.getReplicaNodes(route.log, route.offset);
+    List<Integer> replicas = getReplicaNodes(route, route.offset);
     if (!replicas.equals(route.replicas)) {
       route.replicas = replicas;
       route.placementVersion = -1;

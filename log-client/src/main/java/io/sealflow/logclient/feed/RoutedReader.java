@@ -229,6 +229,7 @@ final class RoutedReader implements FeedReader {
     if (isClosed || !closedStreams.isEmpty()) {
       return;
     }
+    routes.addNewLogs(this::hasChunk);
     boolean hasChanged = routes.chooseServers(review, this::isResponsive, this::isChunkExpected);
     if (!hasChanged && streamsByNode.size() == openStreams.size()) {
       return;

@@ -3,6 +3,7 @@ package io.sealflow.node.pipeline;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
+import io.sealflow.protocol.control.ReshardingMessages.ReshardingReport;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
@@ -10,6 +11,8 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
+import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,17 +20,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a node's {@link BarrierReport} to the leader while a replacement runs. */
+/** Sends a node's report to the leader while a replacement or a resharding runs. */
 public final class BarrierReporter {
   private static final Duration POLL_PERIOD = Duration.ofMillis(20);
 
   /** An unchanged report is repeated after this many polls, for a lost message or a new leader. */
   private static final int POLLS_PER_REPETITION = 10;
-
-  private static final RecordCodec<BarrierReport> CODEC = RecordCodec.of(BarrierReport.class);
 
   /**
    * The roles' parts of a report.
@@ -38,7 +40,8 @@ public final class BarrierReporter {
       @Nullable ActivePipeline pipeline,
       Supplier<List<ShardStatus>> statuses,
       Supplier<List<BarrierStatus>> shards,
-      Supplier<List<PausedCuts>> cuts) {}
+      Supplier<List<PausedCuts>> cuts,
+      Supplier<@Nullable ReshardingReport> resharding) {}
 
   private final NodeContext context;
   private final ClusterMetadata metadata;
@@ -66,7 +69,8 @@ public final class BarrierReporter {
     backlogs = new BacklogDetector(context.loop(), metadata, sources.statuses);
     metadata.addListener(
         change -> {
-          if (change.affects(RecordKey.Kind.REPLACEMENT)) {
+          if (change.affects(RecordKey.Kind.REPLACEMENT)
+              || change.affects(RecordKey.Kind.RESHARDING)) {
             backlogs.reset();
             timer =
                 timer == null
@@ -79,22 +83,26 @@ public final class BarrierReporter {
 
   private void sendReport() {
     Replacement replacement = metadata.getReplacement();
-    if (replacement == null || replacement.phase().isFinished()) {
-      if (timer != null) {
-        timer.cancel();
-        timer = null;
+    if (replacement != null && !replacement.phase().isFinished()) {
+      BarrierReport report = createReport(replacement);
+      sendIfDue(RecordCodec.of(BarrierReport.class).encode(report), report::withSequence);
+    } else if (!Resharding.getRunning(metadata).isEmpty()) {
+      ReshardingReport report = sources.resharding.get();
+      if (report != null) {
+        sendIfDue(RecordCodec.of(ReshardingReport.class).encode(report), report::withSequence);
       }
-      return;
+    } else if (timer != null) {
+      timer.cancel();
+      timer = null;
     }
-    if (leaderId.getAsInt() < 0) {
-      return;
-    }
-    BarrierReport report = createReport(replacement);
-    byte[] content = CODEC.encode(report);
-    if (!Arrays.equals(content, lastContent) || ++unchangedPollCount >= POLLS_PER_REPETITION) {
+  }
+
+  private void sendIfDue(byte[] content, LongFunction<Message> withSequence) {
+    if (leaderId.getAsInt() >= 0
+        && (!Arrays.equals(content, lastContent) || ++unchangedPollCount >= POLLS_PER_REPETITION)) {
       lastContent = content;
       unchangedPollCount = 0;
-      peers.apply(leaderId.getAsInt()).send(report.withSequence(++sequence));
+      peers.apply(leaderId.getAsInt()).send(withSequence.apply(++sequence));
     }
   }
 

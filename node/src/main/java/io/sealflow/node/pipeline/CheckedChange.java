@@ -3,18 +3,15 @@ package io.sealflow.node.pipeline;
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
-import io.sealflow.model.RuleVersion;
-import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
-import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.planner.change.DeployedPrecisions;
 import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.planner.change.SealWindows;
+import io.sealflow.planner.change.ShardChanges;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -65,64 +62,85 @@ public record CheckedChange(
       Bundle bundle,
       Overrides overrides,
       Set<String> emptySources) {
-    Bundle running = ReleasedBundles.addMissingPlan(activeBundle);
-    PipelineVersions versions = status.getVersions();
-    PipelineVersion active = versions.getActive();
+    Bundle running = getRunningBundle(status, activeBundle);
     ChangeReport report = analyzeChange(status, running, bundle, overrides, emptySources);
     CompiledPipeline pipeline = new PipelineCompiler().compile(report.bundle());
     Topology topology = pipeline.getTopology();
     List<String> refusals = new ArrayList<>(report.getRefusals());
     List<String> lines = new ArrayList<>();
-    try {
-      NextVersion next = NextVersion.allocateIds(versions, topology, "");
-      SealWindows.requireEqualWindows(
-          StoredPlans.read(running).graph().getPipeline(), report.graph().getPipeline());
-      describeSources(versions, next, topology, lines);
-      describeSinks(active, next.version(), lines);
-    } catch (IllegalArgumentException refusal) {
-      refusals.add(String.valueOf(refusal.getMessage()));
-      lines.add("REFUSED: " + refusal.getMessage());
-    }
+    checkTopology(status.getVersions(), running, report, topology, refusals, lines);
     var tables = new TableChanges(status, topology, report.keptSeals(), overrides.accepted);
     tables.addFindings(refusals, lines);
     boolean hasOtherRetention =
         !status.deployment().withRetentionsOf(topology).equals(status.deployment());
-    boolean hasEqualFiles = RetentionChanges.areEqualApartFromRetention(running, bundle);
+
     boolean changesOnlyRetention =
-        hasOtherRetention && hasEqualFiles && overrides.equals(Overrides.NONE);
-    // The stored file lacks the retentions that have been set without a barrier.
-    Bundle compared =
-        hasEqualFiles && RetentionChanges.declareOtherSinks(running, bundle)
-            ? analyzeChange(
-                    status,
-                    running,
-                    Bundles.planBundle(running, RuleVersion.CURRENT),
-                    overrides,
-                    emptySources)
-                .bundle()
-            : report.bundle();
-    boolean isIdentical =
-        !status.hasCorrectedShards()
-            && !hasOtherRetention
-            && computeFingerprint(running, active).equals(computeFingerprint(compared, active));
+        hasOtherRetention
+            && RetentionChanges.areEqualApartFromRetention(running, bundle)
+            && overrides.equals(Overrides.NONE);
+    var comparison =
+        new PlanComparison(
+            status,
+            bundle,
+            report.bundle(),
+            other -> analyzeChange(status, running, other, overrides, emptySources).bundle());
+    boolean isIdentical = !hasOtherRetention && comparison.isEqualTo(running);
+    boolean changesOnlyShards =
+        !hasOtherRetention
+            && !isIdentical
+            && refusals.isEmpty()
+            && overrides.equals(Overrides.NONE)
+            && comparison.isEqualApartFromShards(running, topology);
+    lines.addAll(changesOnlyShards ? comparison.describeShardCounts(topology) : List.of());
     String description =
         report.render(findStartTimes(status))
             + lines.stream().map(line -> line + "\n").collect(Collectors.joining());
     return new CheckedChange(
         new ReplacementClient.Change(
-            active.number(),
+            status.getVersions().getActive().number(),
             report.bundle(),
             topology,
             findStarts(report, tables, pipeline, status),
             List.copyOf(status.presentTimes().keySet()),
             status.sourcesSealedAhead(),
             changesOnlyRetention,
+            changesOnlyShards ? ShardChanges.selectShardOptions(bundle.options()) : null,
             JarCompatibility.findIncompatibilities(running, report, status.hasCorrectedShards())),
         changesOnlyRetention ? List.of() : refusals,
         changesOnlyRetention
             ? "Only the retention of sinks changes. No output pauses.\n"
             : description,
         isIdentical);
+  }
+
+  private static void checkTopology(
+      PipelineVersions versions,
+      Bundle running,
+      ChangeReport report,
+      Topology topology,
+      List<String> refusals,
+      List<String> lines) {
+    try {
+      NextVersion next = NextVersion.allocateIds(versions, topology, "");
+      SealWindows.requireEqualWindows(
+          StoredPlans.read(running).graph().getPipeline(), report.graph().getPipeline());
+      describeSources(versions, next, topology, lines);
+      describeSinks(versions.getActive(), next.version(), lines);
+    } catch (IllegalArgumentException refusal) {
+      refusals.add(String.valueOf(refusal.getMessage()));
+      lines.add("REFUSED: " + refusal.getMessage());
+    }
+  }
+
+  /**
+   * Returns {@code activeBundle}, which is that of {@code status}, with its present shard counts.
+   */
+  public static Bundle getRunningBundle(VersionStatus status, Bundle activeBundle) {
+    Bundle planned = ReleasedBundles.addMissingPlan(activeBundle);
+    Map<String, String> options = status.layout().options();
+    return options == null
+        ? planned
+        : ShardChanges.applyShardCounts(planned, status.layout().shardCounts(), options);
   }
 
   private static ChangeReport analyzeChange(
@@ -170,13 +188,6 @@ public record CheckedChange(
                   : start);
     }
     return starts;
-  }
-
-  /** Leaves out the values of the plan that describe only the switch to it. */
-  private static String computeFingerprint(Bundle bundle, PipelineVersion active) {
-    Plan plan =
-        StoredPlans.read(bundle).startAfter(active.lastEventTimes()).withKeptShardings(List.of());
-    return BundleEncoding.createChunks(StoredPlans.attach(bundle, plan)).getFirst().fingerprint();
   }
 
   private static void describeSources(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.controller.replacement.UpgradePlanner;
-import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Sink;
@@ -34,7 +33,8 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
     return plan != null && plan.contains("\"rules\":\"" + RuleVersion.CURRENT + "\"")
         ? CompletableFuture.completedFuture(new Outcome.Unneeded())
         : CompletableFuture.supplyAsync(
-            () -> compareRules(status, emptySources, ReleasedBundles.addMissingPlan(active)),
+            () ->
+                compareRules(status, emptySources, CheckedChange.getRunningBundle(status, active)),
             executor);
   }
 

@@ -58,7 +58,8 @@ final class VersionedPipeline implements CompiledPipeline {
     return batches -> {
       FeedEvaluator.Evaluation evaluation =
           evaluator.evaluate(batches.stream().map(toPlannedLayout).toList());
-      return (feed, shard) -> evaluation.getRows(feed - version.feeds().start(), shard);
+      return (feed, shard, shardCount) ->
+          evaluation.getRows(feed - version.feeds().start(), shard, shardCount);
     };
   }
 
@@ -75,6 +76,12 @@ final class VersionedPipeline implements CompiledPipeline {
   @Override
   public CompiledPipeline withJars(List<byte[]> jars) {
     return new VersionedPipeline(planned.withJars(jars), versions);
+  }
+
+  @Override
+  public CompiledPipeline withShardCount(int stage, int shardCount) {
+    return new VersionedPipeline(
+        planned.withShardCount(stage - version.stages().start(), shardCount), versions);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.sealflow.planner.plan;
 
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.StoredPlans;
+import io.sealflow.protocol.topology.Stage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +40,6 @@ public record PlannerOptions(
 
   private static final List<String> NAMES =
       List.of(SHARDS, ESTIMATE_RATES, COORDINATION, COMBINE, RECORD_ORDER);
-  private static final int MAX_SHARD_COUNT = 4096;
 
   /** Which coordination the stages get. Only PLANNED is for production. */
   public enum CoordinationMode {
@@ -81,9 +81,10 @@ public record PlannerOptions(
 
   private static int parseShardCount(Map<String, String> options, String name) {
     String value = options.getOrDefault(name, "1");
-    if (!value.matches("[1-9][0-9]{0,3}") || Integer.parseInt(value) > MAX_SHARD_COUNT) {
+    if (!value.matches("[1-9][0-9]{0,3}") || Integer.parseInt(value) > Stage.MAX_SHARD_COUNT) {
       throw new IllegalArgumentException(
-          "option '%s' must be from 1 to %d, but is '%s'".formatted(name, MAX_SHARD_COUNT, value));
+          "option '%s' must be from 1 to %d, but is '%s'"
+              .formatted(name, Stage.MAX_SHARD_COUNT, value));
     }
     return Integer.parseInt(value);
   }

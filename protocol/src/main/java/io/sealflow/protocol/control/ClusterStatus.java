@@ -4,6 +4,7 @@ import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingNodes the names of declared nodes that have never registered
  * @param pipelineVersion the number of the active version; 0 before deployment
  * @param replacement the latest one, finished or not
- * @param placements those of the active pipeline version
+ * @param placements those of the shards that process input
+ * @param parentEnds the ends of the logs of the active version that reshardings have ended
  * @param sources by source index; empty before deployment
  */
 public record ClusterStatus(
@@ -28,6 +30,7 @@ public record ClusterStatus(
     int pipelineVersion,
     @Nullable ReplacementStatus replacement,
     List<ShardPlacement> placements,
+    List<LogEnd> parentEnds,
     List<SourceStatus> sources,
     long lastStep,
     List<Alarm> alarms) {

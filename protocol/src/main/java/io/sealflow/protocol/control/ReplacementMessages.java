@@ -101,7 +101,8 @@ public final class ReplacementMessages implements MessageCatalog {
       List<String> unboundedSources,
       List<String> sourcesSealedAhead,
       boolean hasCorrectedShards,
-      List<String> truncatedSinks) {
+      List<String> truncatedSinks,
+      ReshardingMessages.ShardLayout layout) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);
     }

@@ -46,6 +46,11 @@ public interface CompiledPipeline {
     return this;
   }
 
+  /** Returns this plan for the engines of {@code stage} after a resharding. */
+  default CompiledPipeline withShardCount(int stage, int shardCount) {
+    throw new UnsupportedOperationException("this pipeline cannot be resharded");
+  }
+
   /** Returns whether {@code component} runs a class of the jars. */
   default boolean isCustom(String component) {
     return false;

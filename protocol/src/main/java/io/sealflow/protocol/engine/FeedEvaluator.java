@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes all feeds of one origin, sharing the stateless components that they have in common. */
 public interface FeedEvaluator {
+  /** Stands for the shard count that a stage has in the plan. */
+  int PLANNED_SHARD_COUNT = 0;
+
   /**
    * Starts an evaluation.
    *
@@ -16,7 +19,11 @@ public interface FeedEvaluator {
   /** Computes a feed when it is first requested. Valid until the next {@link #evaluate}. */
   interface Evaluation {
     /** Every shard of a stage in mode INHERITED_ORDER gets all rows, as it reads only one log. */
-    ShardRows getRows(int feed, int shard);
+    ShardRows getRows(int feed, int shard, int shardCount);
+
+    default ShardRows getRows(int feed, int shard) {
+      return getRows(feed, shard, PLANNED_SHARD_COUNT);
+    }
   }
 
   /**

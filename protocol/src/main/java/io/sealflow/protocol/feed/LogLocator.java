@@ -3,11 +3,25 @@ package io.sealflow.protocol.feed;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Tells a reader, from the cluster's metadata, which nodes store which entries. */
 public interface LogLocator {
-  /** Returns the number of logs in {@code group}. It grows when a producer is added. */
+  /** Returns the number of logs in {@code group}. It grows with each new producer or shard. */
   int getLogCount(LogGroup group);
+
+  /** Returns the end of {@code log} if a resharding has ended it. */
+  default OptionalLong findEndOffset(LogId log) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Returns the end of the log indexes of one generation of shards, which begin at {@code
+   * firstIndex}. The logs before them precede their records.
+   */
+  default int getGenerationEnd(LogGroup group, int firstIndex) {
+    return getLogCount(group);
+  }
 
   /**
    * Returns the ids of the nodes that hold the entry at {@code offset} or will receive it, best

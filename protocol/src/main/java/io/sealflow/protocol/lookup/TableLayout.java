@@ -3,7 +3,6 @@ package io.sealflow.protocol.lookup;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.api.Schema;
-import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.SinkKey;
@@ -49,8 +48,7 @@ public record TableLayout(
 
   /** Returns the shard that holds {@code encodedKey}. */
   public int findShard(byte[] encodedKey) {
-    return ShardRange.getShard(
-        TableCodec.getHash(encodedKey), versions.topology().stages().get(stage).shardCount());
+    return versions.getShards(stage).findShard(TableCodec.getHash(encodedKey));
   }
 
   /** Returns the schema of the sink's records in {@code version}, which must have the sink. */

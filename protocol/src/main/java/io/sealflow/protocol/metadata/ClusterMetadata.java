@@ -136,11 +136,13 @@ public final class ClusterMetadata {
     if (cachedVersions == null) {
       Deployment deployment = Objects.requireNonNull(getDeployment(), "no pipeline is deployed");
       List<PipelineVersion> stored = getRecords(Kind.PIPELINE_VERSION, PipelineVersion.class);
-      cachedVersions =
+      PipelineVersions joined =
           stored.isEmpty()
               ? PipelineVersions.createInitial(deployment)
               : PipelineVersions.joinRecords(
                   deployment, getRecords(Kind.ENDED_TOPOLOGY, EndedTopology.class), stored);
+      cachedVersions =
+          joined.withGenerations(getRecords(Kind.SHARD_GENERATION, ShardGeneration.class));
     }
     return cachedVersions;
   }
@@ -220,10 +222,26 @@ public final class ClusterMetadata {
     return placement == null ? List.of() : placement.nodes();
   }
 
-  /** Returns the placements of the active version's shards. */
+  /** Returns the state of a shard, which a replacement or a resharding ends. */
+  public PipelineVersion.State getShardState(int stage, int shard) {
+    StageShards shards = getVersions().getShards(stage);
+    IdRange latest = shards.getLatestShards();
+    if (latest.contains(shard)) {
+      return getVersions().getVersionOfStage(stage).state();
+    }
+    return StageHandover.isPending(this, stage) && shards.getParents(latest.start()).contains(shard)
+        ? PipelineVersion.State.HANDOVER
+        : PipelineVersion.State.RETIRED;
+  }
+
+  /** Returns the placements of the shards that process input. */
   public List<ShardPlacement> getActivePlacements() {
     int firstStage = getDeployment() == null ? 0 : getVersions().getActive().stages().start();
-    return getRange(Kind.SHARD_PLACEMENT, firstStage, Integer.MAX_VALUE, ShardPlacement.class);
+    return getRange(Kind.SHARD_PLACEMENT, firstStage, Integer.MAX_VALUE, ShardPlacement.class)
+        .stream()
+        .filter(
+            each -> getVersions().getShards(each.stage()).getLatestShards().contains(each.shard()))
+        .toList();
   }
 
   /** Returns the placements of all versions. An earlier one's stay while it has output to store. */
@@ -349,6 +367,7 @@ public final class ClusterMetadata {
     sortedEntries.put(key, entry);
     if (key.kind() == Kind.DEPLOYMENT
         || key.kind() == Kind.PIPELINE_VERSION
+        || key.kind() == Kind.SHARD_GENERATION
         || key.kind() == Kind.ENDED_TOPOLOGY) {
       cachedVersions = null;
     } else if (entry.record() instanceof WrittenLogRecord written) {

@@ -27,13 +27,20 @@ public final class LogAccess {
   }
 
   /**
-   * Returns whether no writer may open {@code log}, because the output of its pipeline version is
-   * final or its source is about to change its version. A transaction that relies on false must
-   * require {@link Replacement#KEY}.
+   * Returns whether no writer may open {@code log}, because the output of its shard is final or its
+   * source is about to change its version. A transaction that relies on false must require {@link
+   * #getFinalityKeys}.
    */
   public static boolean isFinal(LogId log, ClusterMetadata metadata) {
     Replacement replacement = metadata.getReplacement();
     LogGroup group = log.group();
+    if (group.kind() == LogGroup.Kind.OUTPUT) {
+      int stage = getWriterStage(log, metadata);
+      if (Resharding.isCheckpointing(metadata, stage)
+          || metadata.getVersions().getShards(stage).findLogEnd(log) != null) {
+        return true;
+      }
+    }
     if (replacement == null) {
       return false;
     }
@@ -47,6 +54,17 @@ public final class LogAccess {
             : metadata.getVersions().getActive();
     return group.index()
         < (group.kind() == LogGroup.Kind.CUTS ? writable.stages() : writable.outputs()).start();
+  }
+
+  /** Returns the records on which a result false of {@link #isFinal} depends. */
+  public static List<RecordKey> getFinalityKeys(LogId log, ClusterMetadata metadata) {
+    return log.group().kind() == LogGroup.Kind.OUTPUT
+        ? List.of(Replacement.KEY, Resharding.getKey(getWriterStage(log, metadata)))
+        : List.of(Replacement.KEY);
+  }
+
+  private static int getWriterStage(LogId log, ClusterMetadata metadata) {
+    return metadata.getVersions().topology().outputs().get(log.group().index()).stage();
   }
 
   /**

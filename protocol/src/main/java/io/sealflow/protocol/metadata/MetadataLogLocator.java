@@ -8,6 +8,7 @@ import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Locates written logs by their segments and computed logs by the placement of their shard. */
@@ -28,9 +29,29 @@ final class MetadataLogLocator implements LogLocator {
     }
     return switch (group.kind()) {
       case SOURCE -> metadata.getProducerSet(group.index()).producerCount();
-      case OUTPUT -> topology.stages().get(getStage(topology, group)).shardCount();
+      case OUTPUT -> metadata.getVersions().getWriters(group).getLogCount();
       case CUTS -> 1;
     };
+  }
+
+  @Override
+  public OptionalLong findEndOffset(LogId log) {
+    LogEnd end =
+        isOutput(log.group())
+            ? metadata.getVersions().getWriters(log.group()).findLogEnd(log)
+            : null;
+    return end == null ? OptionalLong.empty() : OptionalLong.of(end.offset());
+  }
+
+  @Override
+  public int getGenerationEnd(LogGroup group, int firstIndex) {
+    return isOutput(group)
+        ? metadata.getVersions().getWriters(group).getSiblings(firstIndex).end()
+        : getLogCount(group);
+  }
+
+  private boolean isOutput(LogGroup group) {
+    return group.kind() == LogGroup.Kind.OUTPUT && metadata.getDeployment() != null;
   }
 
   @Override

@@ -34,6 +34,10 @@ public sealed interface MetadataRecord
         HeldSources,
         ReleasedCursorAcceptance,
         ControllerSet,
-        SinkExpiry {
+        SinkExpiry,
+        ShardGeneration,
+        StageHandover,
+        ShardOptions,
+        Resharding {
   RecordKey getKey();
 }

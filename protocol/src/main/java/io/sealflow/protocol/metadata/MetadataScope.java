@@ -37,6 +37,7 @@ public enum MetadataScope {
           TRUNCATION,
           TIMELINE,
           PIPELINE_VERSION,
+          SHARD_GENERATION,
           ENDED_TOPOLOGY ->
           this != WRITER;
       case BUNDLE_CHUNK,
@@ -58,6 +59,9 @@ public enum MetadataScope {
           POISON_DECISIONS,
           REPLACEMENT,
           HELD_SOURCES,
+          STAGE_HANDOVER,
+          SHARD_OPTIONS,
+          RESHARDING,
           HANDOVER ->
           this == NODE;
     };

@@ -11,7 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,8 +21,16 @@ import java.util.stream.Stream;
  * The versions of the deployed pipeline, oldest first. The last one is active.
  *
  * @param topology the sources, stages, feeds, outputs and sinks of all versions
+ * @param generations by stage, the results of its reshardings, oldest first
  */
-public record PipelineVersions(Topology topology, List<PipelineVersion> versions) {
+public record PipelineVersions(
+    Topology topology,
+    List<PipelineVersion> versions,
+    Map<Integer, List<ShardGeneration>> generations) {
+  public PipelineVersions(Topology topology, List<PipelineVersion> versions) {
+    this(topology, versions, Map.of());
+  }
+
   /** Returns the only version of a pipeline that has not been replaced, which has no record. */
   public static PipelineVersions createInitial(Deployment deployment) {
     Topology topology = deployment.topology();
@@ -76,6 +86,38 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
         .toList();
   }
 
+  /** Returns these versions with {@code all} generations, which are in their order. */
+  PipelineVersions withGenerations(List<ShardGeneration> all) {
+    return new PipelineVersions(
+        topology, versions, all.stream().collect(Collectors.groupingBy(ShardGeneration::stage)));
+  }
+
+  public StageShards getShards(int stage) {
+    return new StageShards(
+        topology.stages().get(stage), generations.getOrDefault(stage, List.of()));
+  }
+
+  /** Returns the shards that write the logs of the output {@code group}. */
+  public StageShards getWriters(LogGroup group) {
+    return getShards(topology.outputs().get(group.index()).stage());
+  }
+
+  /** Returns the ends of the logs that the reshardings of {@code version} have ended. */
+  public List<LogEnd> getParentEnds(PipelineVersion version) {
+    return version.stages().stream()
+        .boxed()
+        .flatMap(stage -> getShards(stage).streamLogEnds())
+        .toList();
+  }
+
+  /** Returns the ends of all output logs that a replacement or a resharding has ended. */
+  public List<LogEnd> getOutputEnds() {
+    return Stream.concat(
+            versions.stream().flatMap(version -> version.outputEnds().stream()),
+            getParentEnds(getActive()).stream())
+        .toList();
+  }
+
   public PipelineVersion getActive() {
     return versions.get(versions.size() - 1);
   }
@@ -109,20 +151,30 @@ public record PipelineVersions(Topology topology, List<PipelineVersion> versions
     return logs;
   }
 
-  /** Returns the logs of a sink in {@code version}, by output and shard; empty if it has none. */
+  /**
+   * Returns the logs of a sink in {@code version}, or none if it lacks the sink. A resharding only
+   * appends to them.
+   */
   public List<LogId> getSinkLogs(PipelineVersion version, String sinkName) {
     Sink sink = version.findSink(sinkName);
     return sink == null ? List.of() : getOutputLogs(sink.outputs());
   }
 
+  /** Orders the logs by generation, output and shard. */
   private List<LogId> getOutputLogs(List<Integer> outputs) {
     List<LogId> logs = new ArrayList<>();
+    Map<Integer, List<LogId>> logsBySequence = new TreeMap<>();
     for (int output : outputs) {
-      int shardCount = topology.stages().get(topology.outputs().get(output).stage()).shardCount();
-      for (int shard = 0; shard < shardCount; shard++) {
-        logs.add(new LogGroup(LogGroup.Kind.OUTPUT, output).getLog(shard));
+      LogGroup group = new LogGroup(LogGroup.Kind.OUTPUT, output);
+      StageShards shards = getWriters(group);
+      IntStream.range(0, shards.stage().shardCount()).mapToObj(group::getLog).forEach(logs::add);
+      for (ShardGeneration generation : shards.generations()) {
+        logsBySequence
+            .computeIfAbsent(generation.sequence(), sequence -> new ArrayList<>())
+            .addAll(generation.shards().stream().mapToObj(group::getLog).toList());
       }
     }
+    logsBySequence.values().forEach(logs::addAll);
     return logs;
   }
 

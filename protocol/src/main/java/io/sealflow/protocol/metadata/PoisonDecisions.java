@@ -82,7 +82,7 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
 
   /** Returns the decisions for a shard, the oldest first. */
   public static List<Decision> getDecisions(ClusterMetadata metadata, int stage, int shard) {
-    PoisonDecisions stored = metadata.getRecord(createKey(stage, shard), PoisonDecisions.class);
+    PoisonDecisions stored = metadata.getRecord(getKey(stage, shard), PoisonDecisions.class);
     return stored == null ? List.of() : stored.decisions;
   }
 
@@ -98,10 +98,10 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
 
   @Override
   public RecordKey getKey() {
-    return createKey(stage, shard);
+    return getKey(stage, shard);
   }
 
-  private static RecordKey createKey(int stage, int shard) {
+  public static RecordKey getKey(int stage, int shard) {
     return RecordKey.of(RecordKey.Kind.POISON_DECISIONS, stage, shard);
   }
 }

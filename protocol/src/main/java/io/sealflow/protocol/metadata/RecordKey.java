@@ -38,7 +38,11 @@ public record RecordKey(Kind kind, int first, int second, String name)
     HELD_SOURCES,
     RELEASED_CURSOR_ACCEPTANCE,
     CONTROLLER_SET,
-    SINK_EXPIRY
+    SINK_EXPIRY,
+    SHARD_GENERATION,
+    STAGE_HANDOVER,
+    SHARD_OPTIONS,
+    RESHARDING
   }
 
   private static final Comparator<RecordKey> ORDER =

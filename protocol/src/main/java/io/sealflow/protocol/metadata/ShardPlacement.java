@@ -24,9 +24,13 @@ public record ShardPlacement(
     return Stream.concat(nodes.stream(), formerNodes.stream()).toList();
   }
 
+  public static RecordKey getKey(int stage, int shard) {
+    return RecordKey.of(RecordKey.Kind.SHARD_PLACEMENT, stage, shard);
+  }
+
   @Override
   public RecordKey getKey() {
-    return RecordKey.of(RecordKey.Kind.SHARD_PLACEMENT, stage, shard);
+    return getKey(stage, shard);
   }
 
   /** Returns the nodes other than {@code nodeId}. */

@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * Fused components, split into shards with three active replicas each.
  *
+ * @param shardCount the planned one; {@code StageShards} has the shards of a running cluster
  * @param feeds the inputs, as indexes into {@link Topology#feeds}
  * @param outputs indexes into {@link Topology#outputs}
  * @param stepSources the sources whose seal steps the stage needs; if empty it reads no steps
@@ -18,6 +19,12 @@ public record Stage(
     List<Integer> feeds,
     List<Integer> outputs,
     List<Integer> stepSources) {
+  public static final int MAX_SHARD_COUNT = 4096;
+
+  public Stage withShardCount(int count) {
+    return new Stage(name, mode, count, components, feeds, outputs, stepSources);
+  }
+
   /** Returns whether {@code shard} reads log {@code logIndex} of the origins of the feeds. */
   public boolean readsLog(int shard, int logIndex) {
     return !mode.readsOneLog() || logIndex == shard;

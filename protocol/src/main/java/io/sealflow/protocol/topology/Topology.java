@@ -1,8 +1,6 @@
 package io.sealflow.protocol.topology;
 
-import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.seal.SealStep;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,21 +16,17 @@ public record Topology(
     List<Feed> feeds,
     List<Output> outputs,
     List<Sink> sinks) {
-  /**
-   * Returns whether every row of its group that {@code step} closes lies below {@code position},
-   * given that the same holds for all earlier steps. A step is ready for a shard when this holds
-   * for every awaited feed.
-   */
-  public boolean coversStep(GroupPosition position, SealStep step) {
-    LogGroup group = position.group();
-    if (group.kind() == LogGroup.Kind.SOURCE) {
-      return position.hasReached(step.getOffsets(group.index()));
-    }
-    Stage upstream = stages.get(outputs.get(group.index()).stage());
-    long[] markers = position.completedSteps();
-    return !upstream.needsStep(step)
-        || IntStream.range(0, upstream.shardCount())
-            .allMatch(shard -> shard < markers.length && markers[shard] >= step.number());
+  /** Returns this topology with {@code shardCounts}, which is by stage. */
+  public Topology withShardCounts(List<Integer> shardCounts) {
+    List<Stage> resized =
+        IntStream.range(0, stages.size())
+            .mapToObj(stage -> stages.get(stage).withShardCount(shardCounts.get(stage)))
+            .toList();
+    return new Topology(name, sources, resized, feeds, outputs, sinks);
+  }
+
+  public List<Integer> getShardCounts() {
+    return stages.stream().map(Stage::shardCount).toList();
   }
 
   /**

@@ -10,6 +10,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import java.util.Arrays;
 
 /**
@@ -50,6 +51,8 @@ final class LogEndResponder {
     return group.kind() == LogGroup.Kind.OUTPUT
         && metadata.getDeployment() != null
         && metadata.getVersions().getActive().outputs().contains(group.index())
+        && !Resharding.isCheckpointing(
+            metadata, metadata.getVersions().topology().outputs().get(group.index()).stage())
         && (replacement == null || replacement.phase() != Replacement.Phase.CHECKPOINTING);
   }
 

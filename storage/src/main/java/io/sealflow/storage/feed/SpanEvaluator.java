@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /** Computes the views of one origin's spans, on the event loop or in the background. */
 final class SpanEvaluator {
@@ -25,7 +27,10 @@ final class SpanEvaluator {
   private final CompiledPipeline pipeline;
   private final Topology topology;
   private final LogGroup origin;
-  private final List<FeedView.Rows> views = new ArrayList<>();
+
+  /** By feed, the shard count of its latest reader, or else of the plan. */
+  private final Map<Integer, Integer> shardCounts = new TreeMap<>();
+
   private final SpanLimit spanLimit = new SpanLimit();
   private final FeedEvaluator loopEvaluator;
 
@@ -41,12 +46,7 @@ final class SpanEvaluator {
       if (pipeline.hasFeed(feed)
           && topology.feeds().get(feed).origin().equals(origin)
           && topology.hasRowFeed(feed)) {
-        Stage stage = getStage(feed);
-        for (int shard = 0;
-            shard < (stage.mode().readsOneLog() ? 1 : stage.shardCount());
-            shard++) {
-          views.add(new FeedView.Rows(feed, shard));
-        }
+        normalizeView(new FeedView.Rows(feed, 0));
       }
     }
   }
@@ -55,14 +55,27 @@ final class SpanEvaluator {
     return spanLimit;
   }
 
-  /** Returns the distinct results of {@link #normalizeView}. */
+  /** Returns the distinct results of {@link #normalizeView} for the present shards. */
   List<FeedView.Rows> getViews() {
+    List<FeedView.Rows> views = new ArrayList<>();
+    shardCounts.forEach(
+        (feed, count) ->
+            IntStream.range(0, count)
+                .forEach(shard -> views.add(new FeedView.Rows(feed, shard, count))));
     return views;
   }
 
   /** Shards that read one log each take all rows of it, so they share the view of shard 0. */
   FeedView.Rows normalizeView(FeedView.Rows view) {
-    return getStage(view.feed()).mode().readsOneLog() ? new FeedView.Rows(view.feed(), 0) : view;
+    Stage stage = getStage(view.feed());
+    FeedView.Rows normalized = view;
+    if (stage.mode().readsOneLog()) {
+      normalized = new FeedView.Rows(view.feed(), 0, 1);
+    } else if (view.shardCount() == FeedEvaluator.PLANNED_SHARD_COUNT) {
+      normalized = new FeedView.Rows(view.feed(), view.shard(), stage.shardCount());
+    }
+    shardCounts.put(view.feed(), normalized.shardCount());
+    return normalized;
   }
 
   /** Returns whether the readers of {@code view} need to know the entry of each row. */
@@ -109,7 +122,8 @@ final class SpanEvaluator {
     }
     FeedEvaluator.Evaluation evaluation = evaluator.evaluate(batches);
     return (view, countsRows) -> {
-      FeedEvaluator.ShardRows rows = evaluation.getRows(view.feed(), view.shard());
+      FeedEvaluator.ShardRows rows =
+          evaluation.getRows(view.feed(), view.shard(), view.shardCount());
       if (rows.rowCount() == 0) {
         return ViewRows.EMPTY;
       }

@@ -227,7 +227,7 @@ abstract class FeedFixture {
       evaluatedRowCount += input.rowCount();
       long[] values = input.getColumn(0).values();
       simulation.getNode(nodeId).consumeCpu(nanosPerRow * input.rowCount());
-      return (_, shard) -> {
+      return (_, shard, _) -> {
         chunkCount++;
         firstShardChunkCount += shard == 0 ? 1 : 0;
         addServerTime(nanosPerChunk);

@@ -53,6 +53,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--replace", description = "Replace the pipeline throughout the faults.")
   private boolean replaces;
 
+  @Option(names = "--reshard", description = "Change shard counts throughout the faults.")
+  private boolean reshards;
+
   @Option(names = "--poison", description = "Add poison records, skips and corrected jars.")
   private boolean hasPoisonRecords;
 
@@ -74,10 +77,13 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    if (Stream.of(replaces, hasPoisonRecords, hasGroups, hasLookups).filter(isSet -> isSet).count()
+    if (Stream.of(replaces, reshards, hasPoisonRecords, hasGroups, hasLookups)
+            .filter(isSet -> isSet)
+            .count()
         > 1) {
       throw new CommandException(
-          ExitStatus.USAGE, "--groups, --lookups, --replace and --poison exclude each other");
+          ExitStatus.USAGE,
+          "--groups, --lookups, --replace, --reshard and --poison exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -127,6 +133,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (hasLookups) {
       return SeedRunner.Scenario.LOOKUPS;
+    }
+    if (reshards) {
+      return SeedRunner.Scenario.RESHARDINGS;
     }
     if (hasGroups) {
       return SeedRunner.Scenario.GROUPS;

@@ -7,6 +7,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -122,7 +123,8 @@ final class ClusterSimulation {
 
   boolean isReplacing() {
     Replacement replacement = getMetadata().getReplacement();
-    return replacement != null && !replacement.phase().isFinished();
+    return (replacement != null && !replacement.phase().isFinished())
+        || !Resharding.getRunning(getMetadata()).isEmpty();
   }
 
   /** Reads a sink of the drained pipeline with a new consumer. */
@@ -246,7 +248,7 @@ final class ClusterSimulation {
   private void observeMetadata(ClusterMetadata metadata, MetadataChange change) {
     steps.observeMetadata(metadata, change);
     quorums.observeMetadata(change);
-    truncations.observeMetadata(change);
+    truncations.observeMetadata(metadata.getVersion(), change);
     metadataListeners.forEach(listener -> listener.accept(metadata, change));
     for (MembershipChange membership : change.getUpdated(MembershipChange.class)) {
       String source = pipeline.compiled().getTopology().sources().get(membership.source()).name();

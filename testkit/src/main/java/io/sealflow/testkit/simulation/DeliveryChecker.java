@@ -63,6 +63,7 @@ final class DeliveryChecker {
 
   /** Compares a reader's complete output with the producers' outcomes and with the oracle. */
   void checkFinalOutput(Map<String, List<Tuple>> sinks) {
+    checkKeyOrder(sinks.getOrDefault(SimulatedPipeline.KEY_NUMBERS, List.of()));
     Oracle oracle =
         new Oracle(pipeline.analysis(), ComponentJars.createClassLoader(pipeline.bundle().jars()));
     for (String source : inputs.stream().map(input -> input.source).distinct().toList()) {
@@ -112,5 +113,16 @@ final class DeliveryChecker {
       }
     }
     Promise.SAVED_ONCE.require(unmatched.isEmpty(), () -> unmatched + " were never sent");
+  }
+
+  /** A key's records must be delivered in order, also if it has moved to other logs. */
+  private static void checkKeyOrder(List<Tuple> rows) {
+    Map<Long, Long> counts = new HashMap<>();
+    for (Tuple row : rows) {
+      long expected = counts.merge(row.getLong(0), 1L, Long::sum);
+      Promise.GAPLESS_SEQUENCE.require(
+          row.getLong(row.toList().size() - 1) == expected,
+          () -> "number " + expected + " is expected for its key, but the next row is " + row);
+    }
   }
 }

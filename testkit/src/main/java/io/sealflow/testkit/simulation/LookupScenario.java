@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Looks up keys under faults. In half of the seeds, replacements reshard the tables and add more.
+ * Looks up keys under faults. In half of the seeds, replacements or reshardings move the tables,
+ * and add more.
  */
 final class LookupScenario {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -43,6 +44,9 @@ final class LookupScenario {
         List.of(
             new LookupClient(simulation, run, checker), new LookupClient(simulation, run, checker));
     if (isReplacing) {
+      if (simulation.getRandom().nextBoolean()) {
+        replacer.enableResharding();
+      }
       replacer.start();
     }
     run.runFaultRound(simulation.getRandom().nextInt(8) == 0);

@@ -1,11 +1,12 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class ReplacementScenario {
   private final Simulation simulation;
   private final ClusterSimulation run;
   private final Replacer replacer;
-  private final Set<Replacement.Phase> faultedPhases = EnumSet.noneOf(Replacement.Phase.class);
+  private final Set<Enum<?>> faultedPhases = new HashSet<>();
   private final Set<List<Object>> seenPhases = new HashSet<>();
 
   ReplacementScenario(Simulation simulation, PipelineCache pipelines, SimulatedPipeline pipeline) {
@@ -30,7 +31,27 @@ final class ReplacementScenario {
     run = new ClusterSimulation(simulation, pipelines, pipeline);
     replacer = new Replacer(simulation, run.getCluster(), pipelines, pipeline);
     run.addMetadataListener(
-        change -> change.getUpdated(Replacement.class).forEach(this::observePhase));
+        change -> {
+          change
+              .getUpdated(Replacement.class)
+              .forEach(
+                  each ->
+                      observePhase(
+                          each.id(), each.phase(), each.phase() == Replacement.Phase.CANCELLED));
+          change
+              .getUpdated(Resharding.class)
+              .forEach(
+                  each ->
+                      observePhase(
+                          each.request().id(),
+                          each.phase(),
+                          each.phase() == Resharding.Phase.CANCELLED));
+        });
+  }
+
+  /** Makes most changes reshardings. */
+  void enableResharding() {
+    replacer.enableResharding();
   }
 
   /** Returns the count of each injected fault, or throws if a promise is broken. */
@@ -49,26 +70,32 @@ final class ReplacementScenario {
     if (last.findSink(SimulatedPipeline.ADDED_TOTALS) != null) {
       checkAddedTotals();
     }
-    run.waitUntil(
-        "the retirement of earlier versions", () -> run.getMetadata().getHandover() == null);
+    run.waitUntil("the retirement of earlier versions", () -> !isHandingOver(run.getMetadata()));
     return run.getFaults().getCounts();
   }
 
   /** Returns the phases at whose start a fault was injected. */
-  Set<Replacement.Phase> getFaultedPhases() {
+  Set<Enum<?>> getFaultedPhases() {
     return faultedPhases;
   }
 
-  private void observePhase(Replacement replacement) {
+  private static boolean isHandingOver(ClusterMetadata metadata) {
+    return metadata.getShardPlacements().stream()
+        .anyMatch(
+            each ->
+                metadata.getShardState(each.stage(), each.shard())
+                    == PipelineVersion.State.HANDOVER);
+  }
+
+  private void observePhase(long requestId, Enum<?> phase, boolean isCancelled) {
     RandomGenerator random = simulation.getRandom();
     // Cancellations are too rare to sample.
-    if (seenPhases.add(List.of(replacement.id(), replacement.phase()))
-        && (random.nextInt(4) == 0 || replacement.phase() == Replacement.Phase.CANCELLED)) {
+    if (seenPhases.add(List.of(requestId, phase)) && (random.nextInt(4) == 0 || isCancelled)) {
       simulation.schedule(
           Duration.ofMillis(random.nextInt(20)),
           () -> {
             if (run.getFaults().tryInjectFault()) {
-              faultedPhases.add(replacement.phase());
+              faultedPhases.add(phase);
             }
           });
     }

@@ -38,6 +38,7 @@ final class Replacer {
   private SimulatedPipeline.Variant variant;
   private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
   private boolean isActive;
+  private boolean reshards;
 
   Replacer(
       Simulation simulation,
@@ -68,7 +69,11 @@ final class Replacer {
 
   /** Makes one attempt, which the cluster cancels after {@code timeout}. */
   CompletableFuture<PipelineVersion> replacePipeline(Duration timeout) {
-    return replacePipeline(variant.drawReplacement(random), timeout);
+    return replacePipeline(
+        reshards && random.nextInt(6) > 0
+            ? variant.drawResharding(random)
+            : variant.drawReplacement(random),
+        timeout);
   }
 
   CompletableFuture<PipelineVersion> replacePipeline(
@@ -94,7 +99,7 @@ final class Replacer {
       throw new IllegalStateException("the change is refused: " + checked.refusals());
     }
     addBundle(checked.change().bundle());
-    return checked.change();
+    return reshards ? checked.change() : checked.change().withNewVersion();
   }
 
   /** The consumers have released records, so a new table has only the retained ones. */
@@ -109,6 +114,11 @@ final class Replacer {
             .map(sink -> sink.name())
             .collect(Collectors.toSet());
     return new CheckedChange.Overrides(names, Set.of());
+  }
+
+  /** Makes most later changes reshardings. */
+  void enableResharding() {
+    reshards = true;
   }
 
   private void addBundle(Bundle bundle) {

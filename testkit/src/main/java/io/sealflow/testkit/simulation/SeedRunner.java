@@ -1,6 +1,5 @@
 package io.sealflow.testkit.simulation;
 
-import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
@@ -24,13 +23,17 @@ public final class SeedRunner {
       Duration simulatedTime,
       long messageCount,
       Map<Fault, Long> faultCounts,
-      Set<Replacement.Phase> faultedPhases) {}
+      Set<Enum<?>> faultedPhases) {}
 
   /** What happens besides the faults. */
   public enum Scenario {
     FAULTS,
     /** See {@link ReplacementScenario}. */
     REPLACEMENTS,
+
+    /** Changes shard counts throughout the faults, with a few replacements between. */
+    RESHARDINGS,
+
     /** See {@link PoisonScenario}. */
     POISON_RECORDS,
     /** See {@link GroupScenario}. */
@@ -60,7 +63,7 @@ public final class SeedRunner {
     SimulatedPipeline.Variant variant = SimulatedPipeline.Variant.draw(simulation.getRandom());
     Throwable failure = null;
     Map<Fault, Long> faultCounts = Map.of();
-    Set<Replacement.Phase> faultedPhases = Set.of();
+    Set<Enum<?>> faultedPhases = Set.of();
     try {
       faultCounts =
           switch (kind) {
@@ -72,9 +75,16 @@ public final class SeedRunner {
             case GROUPS ->
                 new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant))
                     .runScenario();
-            case REPLACEMENTS -> {
+            case REPLACEMENTS, RESHARDINGS -> {
+              boolean reshards = kind == Scenario.RESHARDINGS;
               ReplacementScenario scenario =
-                  new ReplacementScenario(simulation, pipelines, pipelines.getPipeline(variant));
+                  new ReplacementScenario(
+                      simulation,
+                      pipelines,
+                      pipelines.getPipeline(reshards ? variant.withKeyedOrder() : variant));
+              if (reshards) {
+                scenario.enableResharding();
+              }
               faultedPhases = scenario.getFaultedPhases();
               yield scenario.runScenario();
             }

@@ -27,6 +27,8 @@ record SimulatedPipeline(
    * @param hasAddedComponents adds {@link #ADDED_TOTALS}
    * @param jarRelease if not 0, adds {@link PoisonPipeline} with this release of its jar
    * @param tableCount how many of {@link #TABLES} are declared
+   * @param hasKeyedOrder adds {@link #KEY_NUMBERS}, a stage that inherits its order, and one that
+   *     orders it again
    */
   record Variant(
       boolean hasSecondSource,
@@ -38,7 +40,8 @@ record SimulatedPipeline(
       boolean combines,
       boolean hasAddedComponents,
       int jarRelease,
-      int tableCount) {
+      int tableCount,
+      boolean hasKeyedOrder) {
     /** Creates a variant for a first deployment. */
     Variant(
         boolean hasSecondSource,
@@ -58,27 +61,42 @@ record SimulatedPipeline(
           combines,
           false,
           0,
-          0);
+          0,
+          false);
     }
 
     /** Returns a variant with the shards of this one, whose only custom components are fallible. */
     Variant withJarRelease(int release) {
       return new Variant(
-          false, false, false, false, false, shardCount, combines, false, release, 0);
+          false, false, false, false, false, shardCount, combines, false, release, 0, false);
     }
 
     Variant withTableCount(int count) {
+      return copyWith(shardCount, count, hasKeyedOrder);
+    }
+
+    Variant withKeyedOrder() {
+      return copyWith(shardCount, tableCount, true);
+    }
+
+    /** Returns a variant that differs only in its shard count. */
+    Variant drawResharding(RandomGenerator random) {
+      return copyWith(1 + (shardCount + random.nextInt(3)) % 4, tableCount, hasKeyedOrder);
+    }
+
+    private Variant copyWith(int newShardCount, int newTableCount, boolean isOrdered) {
       return new Variant(
           hasSecondSource,
           hasOrder,
           hasCycle,
           hasCustomComponent,
           hasStrings,
-          shardCount,
+          newShardCount,
           combines,
           hasAddedComponents,
           jarRelease,
-          count);
+          newTableCount,
+          isOrdered);
     }
 
     static Variant draw(RandomGenerator random) {
@@ -104,7 +122,8 @@ record SimulatedPipeline(
           random.nextBoolean(),
           hasAddedComponents || random.nextBoolean(),
           jarRelease,
-          tableCount == 0 ? 0 : Math.min(TABLES.size(), tableCount + random.nextInt(3)));
+          tableCount == 0 ? 0 : Math.min(TABLES.size(), tableCount + random.nextInt(3)),
+          hasKeyedOrder);
     }
   }
 
@@ -132,6 +151,9 @@ record SimulatedPipeline(
           Map.entry("holds", "key: [key], retention: 2s"),
           Map.entry("overdrafts", "key: [period], retention: 1s"),
           Map.entry("period_totals", "key: [period]"));
+
+  /** A sink of (key, ...) whose last field is a sequence number for each key. */
+  static final String KEY_NUMBERS = "key_numbers";
 
   static final int INITIAL_PRODUCER_COUNT = 3;
   static final int KEY_COUNT = 8;
@@ -194,6 +216,15 @@ record SimulatedPipeline(
           input: numbered
           by: [key, period]
           compute: {last_number: max(sequence_number)}
+      """;
+
+  private static final String KEYED_ORDER_COMPONENTS =
+      """
+        keyed: {type: map, input: events, select: {key: key, period: period, amount: amount, event_id: event_id}}
+        key_numbers: {type: sequence, input: keyed, by: [key]}
+        key_sums: {type: aggregate, input: key_numbers, by: [key], emit: running, compute: {total: sum(amount * sequence_number)}}
+        key_maxima: {type: aggregate, input: key_numbers, by: [period], compute: {last_number: max(sequence_number)}}
+        amount_sums: {type: aggregate, input: key_numbers, by: [amount], emit: running, compute: {total: sum(sequence_number)}}
       """;
 
   private static final String CYCLE_COMPONENTS =
@@ -298,6 +329,7 @@ record SimulatedPipeline(
         + (variant.hasAddedComponents() ? ADDED_COMPONENTS : "")
         + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
         + (variant.hasOrder() ? ORDER_COMPONENTS : "")
+        + (variant.hasKeyedOrder() ? KEYED_ORDER_COMPONENTS : "")
         + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
@@ -320,6 +352,7 @@ record SimulatedPipeline(
         + (variant.jarRelease() > 0 ? PoisonPipeline.createSinks() : "")
         + (variant.hasStrings() ? ", balances, largest, first_labels, label_counts" : "")
         + (variant.hasAddedComponents() ? ", added_totals" : "")
+        + (variant.hasKeyedOrder() ? ", key_numbers, key_sums, key_maxima, amount_sums" : "")
         + (variant.hasCycle() ? ", reached" : "")
         + (variant.hasCustomComponent() ? ", order_digest.digests, idle_sessions.sessions" : "")
         + (variant.hasSecondSource() ? ", captures, last_captures, unmatched" : "")

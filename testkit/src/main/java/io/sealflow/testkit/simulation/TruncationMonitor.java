@@ -7,10 +7,12 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.ShardGeneration;
 import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,12 @@ final class TruncationMonitor {
 
   private int firstActiveStage;
 
+  /** By stage, the first shard that no resharding has ended. */
+  private final Map<Integer, Integer> firstActiveShards = new HashMap<>();
+
+  /** A node that lags sees truncations from before the start of a shard. */
+  private long checkedVersion;
+
   /** The active version needs no input before this, and has no checkpoint of it. */
   private Barrier start = Barrier.ORIGIN;
 
@@ -48,14 +56,29 @@ final class TruncationMonitor {
     }
   }
 
-  void observeMetadata(MetadataChange change) {
+  void observeMetadata(long metadataVersion, MetadataChange change) {
+    if (metadataVersion <= checkedVersion) {
+      return;
+    }
+    checkedVersion = metadataVersion;
+    change
+        .getUpdated(ShardGeneration.class)
+        .forEach(
+            generation ->
+                firstActiveShards.merge(
+                    generation.stage(), generation.shards().start(), Math::max));
     for (PipelineVersion version : change.getUpdated(PipelineVersion.class)) {
       if (version.stages().start() > firstActiveStage) {
         firstActiveStage = version.stages().start();
         start = version.start();
       }
     }
-    reports.keySet().removeIf(shard -> shard.stage() < firstActiveStage);
+    reports
+        .keySet()
+        .removeIf(
+            shard ->
+                shard.stage() < firstActiveStage
+                    || shard.index() < firstActiveShards.getOrDefault(shard.stage(), 0));
     for (Truncation truncation : change.getUpdated(Truncation.class)) {
       if (truncation.group().kind() == LogGroup.Kind.SOURCE
           && !start

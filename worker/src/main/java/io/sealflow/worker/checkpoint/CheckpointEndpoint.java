@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves and downloads the checkpoints of one shard on this node. */
 public interface CheckpointEndpoint {
-  CheckpointServer getServer();
+  @Nullable CheckpointServer getServer();
 
   @Nullable CheckpointDownload getDownload();
 

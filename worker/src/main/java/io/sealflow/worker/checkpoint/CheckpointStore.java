@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +64,9 @@ public final class CheckpointStore {
   private final long reserveBytes;
   private @Nullable Manifest manifest;
   private List<StoredFile> stagedFiles = List.of();
+
+  /** Those of {@link #stagedFiles} that are known to be intact and durable. */
+  private final Set<StoredFile> verifiedFiles = new HashSet<>();
 
   /** Whether a staged file was corrupt. It may have been a link to an own file. */
   private boolean hasCorruptDownload;
@@ -205,6 +209,7 @@ public final class CheckpointStore {
   /** Makes {@code downloaded}, whose staged files are durable, the current checkpoint. */
   public void installStagedFiles(Manifest downloaded, Runnable onInstalled) {
     manifest = null;
+    verifiedFiles.clear();
     writeManifest(
         STAGED_MANIFEST_NAME,
         downloaded,
@@ -304,9 +309,14 @@ public final class CheckpointStore {
         });
   }
 
+  public void deleteStagedFiles() {
+    stageFiles(List.of());
+  }
+
   /** Deletes the staged files that are not among {@code files}; returns the bytes still missing. */
   long stageFiles(List<StoredFile> files) {
     stagedFiles = files;
+    verifiedFiles.retainAll(Set.copyOf(files));
     linkOwnRuns();
     Set<String> names = Set.copyOf(getStagedNames());
     long missingBytes = files.stream().mapToLong(StoredFile::sizeBytes).sum();
@@ -347,8 +357,9 @@ public final class CheckpointStore {
 
   /** Deletes the corrupt staged files, syncs the others, and reports whether all were intact. */
   void verifyStagedFiles(Consumer<Boolean> onVerified) {
-    List<StoredFile> expectedFiles = stagedFiles;
-    List<String> names = getStagedNames();
+    List<StoredFile> expectedFiles =
+        stagedFiles.stream().filter(file -> !verifiedFiles.contains(file)).toList();
+    List<String> names = expectedFiles.stream().map(CheckpointStore::getStagedName).toList();
     scanFiles(
         names,
         files -> {
@@ -361,7 +372,12 @@ public final class CheckpointStore {
           }
           hasCorruptDownload = !isIntact;
           if (isIntact) {
-            syncFiles(names, () -> onVerified.accept(true));
+            syncFiles(
+                names,
+                () -> {
+                  verifiedFiles.addAll(expectedFiles);
+                  onVerified.accept(true);
+                });
           } else {
             onVerified.accept(false);
           }

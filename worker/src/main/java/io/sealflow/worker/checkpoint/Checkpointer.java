@@ -114,7 +114,8 @@ public final class Checkpointer {
   private boolean isInheritedStateDue;
 
   private boolean isRequested;
-  private boolean hasInstalledCheckpoint;
+  private long startedCount;
+  private long installedNumber;
   private boolean hasReportedFullDisk;
 
   public Checkpointer(
@@ -132,7 +133,7 @@ public final class Checkpointer {
     this.target = target;
     this.fingerprint = fingerprint;
     schedule = new CheckpointSchedule(context.node().loop(), interval);
-    isInheritedStateDue = store.getManifest() == null && context.getVersion().number() > 1;
+    isInheritedStateDue = store.getManifest() == null && context.inheritsState();
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }
@@ -154,7 +155,17 @@ public final class Checkpointer {
 
   /** Returns whether a checkpoint of this run has taken effect. */
   public boolean hasInstalledCheckpoint() {
-    return hasInstalledCheckpoint;
+    return installedNumber > 0;
+  }
+
+  /** Returns the number of checkpoints that this run has begun. They are numbered from 1. */
+  public long getStartedCount() {
+    return startedCount;
+  }
+
+  /** Returns the number of the last checkpoint that has taken effect, or 0. */
+  public long getInstalledNumber() {
+    return installedNumber;
   }
 
   /**
@@ -171,7 +182,7 @@ public final class Checkpointer {
     boolean isUrgent = isDiskShort || idleTickCount >= IDLE_TICKS;
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
-        (isUrgent || !context.metadata().isSwitching())
+        (isUrgent || !context.isSwitching())
             && schedule.isDue(nodeCostNanos, receivedBytes, isUrgent);
     isDue =
         pendingNames.isEmpty()
@@ -219,6 +230,7 @@ public final class Checkpointer {
               target.getOutputPositions(),
               components,
               target.createCommitBarrier());
+      startedCount++;
       snapshotNanos = 0;
       snapshotSpillNames = null;
       pendingNames = List.of(snapshot.writer.getName());
@@ -297,7 +309,7 @@ public final class Checkpointer {
           candidate.manifest,
           () -> {
             pendingNames = List.of();
-            hasInstalledCheckpoint = true;
+            installedNumber = startedCount;
           });
     }
   }

@@ -57,7 +57,7 @@ public final class ResumeOffsets {
 
   private static GroupOffsets createShardOffsets(
       ShardContext context, LogGroup group, long offset) {
-    long[] offsets = new long[context.getStage().shardCount()];
+    long[] offsets = new long[context.getShards().getLogCount()];
     Arrays.fill(offsets, Long.MAX_VALUE);
     offsets[context.id().shard()] = offset;
     return new GroupOffsets(group, offsets);

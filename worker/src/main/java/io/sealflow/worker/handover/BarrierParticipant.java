@@ -3,14 +3,11 @@ package io.sealflow.worker.handover;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ComponentStart;
-import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.shard.Frontier;
-import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -187,19 +184,14 @@ public final class BarrierParticipant {
     } else if (isDrained(current, frontier)) {
       state = BarrierStatus.State.DRAINED;
     }
-    List<LogEnd> ends = new ArrayList<>();
-    List<OutputPosition> positions = target.getOutputPositions();
-    for (LogId log : context.getOutputLogs()) {
-      OutputPosition position = positions.get(ends.size());
-      ends.add(new LogEnd(log, position.offset(), position.hash(), position.recordEnd()));
-    }
+
     return new BarrierStatus(
         context.id().stage(),
         context.id().shard(),
         state,
         context.getInputOffsets(frontier),
         frontier.step(),
-        ends,
+        context.getLogEnds(target.getOutputPositions()),
         getFailure());
   }
 

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,7 @@ public final class CodecCheck {
 
   boolean hasPassed() {
     return hasSucceeded
-        || IntStream.range(0, context.getStage().shardCount())
+        || context.getShards().getLatestShards().stream()
             .mapToObj(
                 shard ->
                     PoisonDecisions.getDecisions(context.metadata(), context.id().stage(), shard))
@@ -91,7 +90,7 @@ public final class CodecCheck {
         .withJars(context.metadata().decodeBundle(next).jars())
         .createEngine(
             context.id().stage(),
-            context.id().shard(),
+            context.getKeyRange().shard(),
             new StageEngine.Context(
                 (_, _) -> {}, store.getDirectory(), new MemoryBudget(Long.MAX_VALUE)));
   }

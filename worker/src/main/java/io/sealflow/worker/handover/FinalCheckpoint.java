@@ -2,14 +2,18 @@ package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.metadata.Handover;
+import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.StageHandover;
 import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointServer;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.io.DataInputStream;
@@ -22,8 +26,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the checkpoint that a shard of the previous version took at the barrier. It
- * is served to other nodes, and downloaded once if shards of this node need it.
+ * This node's copy of the checkpoint that an ended shard took at its barrier. It is served to other
+ * nodes, and downloaded once if shards of this node need it.
  */
 public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDownload.Listener {
   private final ShardContext context;
@@ -133,9 +137,13 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
     return download;
   }
 
-  /** Prefers live nodes, and spreads the readers over them. */
   @Override
   public List<Integer> getSourceNodes() {
+    return getSourceNodes(context, copyNumber);
+  }
+
+  /** Prefers live nodes, and spreads the readers over them. */
+  static List<Integer> getSourceNodes(ShardContext context, int copyNumber) {
     List<Integer> nodes = new ArrayList<>(context.getPeerNodes());
     Collections.rotate(nodes, context.node().node().id() + copyNumber);
     nodes.sort(
@@ -147,13 +155,36 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   /** A replica that took no part in the switch may hold an earlier or a later checkpoint. */
   @Override
   public boolean isUsable(@Nullable Manifest manifest) {
+    if (manifest == null || !manifest.fingerprint().equals(context.getFingerprint())) {
+      return false;
+    }
+    if (!context.getShards().getLatestShards().contains(context.id().shard())) {
+      return manifest.hasNamedSections() && isFinalOfParent(manifest.frontier());
+    }
     PipelineVersion version = context.getVersion();
     PipelineVersion next = context.metadata().getVersions().getVersion(version.number() + 1);
-    return manifest != null
-        && manifest.fingerprint().equals(context.getFingerprint())
-        && isPrepared(manifest)
+    return isPrepared(manifest)
         && new BarrierPosition(next.start(), context.getStage(), context.id().shard())
             .isFinal(manifest.frontier(), version.outputEnds());
+  }
+
+  private boolean isFinalOfParent(Frontier frontier) {
+    int shard = context.id().shard();
+    if (context.getStage().mode().readsOneLog()) {
+      GroupPosition input = frontier.feeds().getFirst();
+      LogEnd end =
+          context
+              .metadata()
+              .getVersions()
+              .getWriters(input.group())
+              .findLogEnd(input.group().getLog(shard));
+      return end != null && end.offset() == input.getOffset(shard);
+    }
+    StageHandover handover = StageHandover.findHandover(context.metadata(), context.id().stage());
+    return handover != null
+        && handover
+            .getPosition(context.getShards().getSiblings(shard), shard)
+            .matchesPosition(frontier.toPosition());
   }
 
   private boolean isPrepared(Manifest manifest) {

@@ -10,8 +10,11 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A replica of a replaced version. It only stores, repairs and serves its computed output logs. */
+/**
+ * A replica of a shard that has ended. It only stores, repairs and serves its computed output logs.
+ */
 public final class FinishedShard {
   private final ShardContext context;
   private final List<OutputLog> logs = new ArrayList<>();
@@ -26,7 +29,8 @@ public final class FinishedShard {
     this.context = context;
     for (LogId log : context.getOutputLogs()) {
       LogEnd end =
-          context.getVersion().outputEnds().stream()
+          Stream.concat(
+                  context.getShards().streamLogEnds(), context.getVersion().outputEnds().stream())
               .filter(candidate -> candidate.log().equals(log))
               .findFirst()
               .orElseThrow();

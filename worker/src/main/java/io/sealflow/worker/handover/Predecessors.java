@@ -2,56 +2,77 @@ package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
-import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.metadata.ComponentStart;
-import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersions;
-import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.metadata.StageShards;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The shards of the previous version from whose final checkpoints a new shard takes its state. */
+/** The shards from whose final checkpoints a new shard takes its state. */
 public final class Predecessors {
-  private final Set<String> restoredComponents;
-  private final Map<String, SealMap> closedSources = new TreeMap<>();
-  private final List<FinalCheckpoint> checkpoints = new ArrayList<>();
+  private final List<FinalCheckpoint> checkpoints;
+  private final Function<List<InheritedState.Snapshot>, InheritedState> createState;
 
-  /** Finds the predecessors. The previous version must be handing over its state. */
+  /** Finds the predecessors, which must be handing over their state. */
   public Predecessors(
       ShardContext context,
       CompiledPipeline pipeline,
       Function<ShardId, FinalCheckpoint> finalCheckpoints) {
-    var handover = Objects.requireNonNull(context.metadata().getHandover());
-    closedSources.putAll(handover.closedSources());
-    restoredComponents =
-        context.getStage().components().stream()
-            .filter(
-                name -> handover.components().getOrDefault(name, ComponentStart.EMPTY).isRestored())
-            .collect(Collectors.toSet());
-    ShardRange keys = new ShardRange(context.id().shard(), context.getStage().shardCount());
+    List<ShardId> shards;
+    if (context.isChild()) {
+      shards = findParents(context);
+      createState = InheritedState::ofParents;
+    } else {
+      Handover handover = Objects.requireNonNull(context.metadata().getHandover());
+      Set<String> restoredComponents =
+          context.getStage().components().stream()
+              .filter(
+                  name ->
+                      handover.components().getOrDefault(name, ComponentStart.EMPTY).isRestored())
+              .collect(Collectors.toSet());
+      shards = findReplacedShards(context, pipeline, restoredComponents);
+      createState =
+          snapshots ->
+              new InheritedState(
+                  snapshots, restoredComponents, new TreeMap<>(handover.closedSources()));
+    }
+    checkpoints = shards.stream().map(finalCheckpoints).toList();
+  }
+
+  private static List<ShardId> findParents(ShardContext context) {
+    StageShards shards = context.getShards();
+    return shards.getParents(context.id().shard()).stream()
+        .filter(parent -> context.getKeyRange().overlaps(shards.getKeyRange(parent)))
+        .mapToObj(parent -> new ShardId(context.id().stage(), parent))
+        .toList();
+  }
+
+  private static List<ShardId> findReplacedShards(
+      ShardContext context, CompiledPipeline pipeline, Set<String> restoredComponents) {
+    List<ShardId> replaced = new ArrayList<>();
     PipelineVersions versions = context.metadata().getVersions();
-    PipelineVersion previous = versions.getVersion(context.getVersion().number() - 1);
-    for (int stageId = previous.stages().start(); stageId < previous.stages().end(); stageId++) {
-      Stage stage = versions.topology().stages().get(stageId);
+    for (int stage : versions.getVersion(context.getVersion().number() - 1).stages().toList()) {
+      StageShards shards = versions.getShards(stage);
       List<String> inherited =
-          stage.components().stream().filter(restoredComponents::contains).toList();
-      boolean keepsSharding = inherited.stream().allMatch(pipeline::keepsSharding);
-      for (int shard = 0; shard < stage.shardCount() && !inherited.isEmpty(); shard++) {
-        if (!keepsSharding || keys.overlaps(new ShardRange(shard, stage.shardCount()))) {
-          checkpoints.add(finalCheckpoints.apply(new ShardId(stageId, shard)));
-        }
+          shards.stage().components().stream().filter(restoredComponents::contains).toList();
+      if (!inherited.isEmpty()) {
+        List<Integer> holders =
+            inherited.stream().allMatch(pipeline::keepsSharding)
+                ? shards.findLatestShards(context.getKeyRange())
+                : shards.getLatestShards().toList();
+        holders.forEach(shard -> replaced.add(new ShardId(stage, shard)));
       }
     }
+    return replaced;
   }
 
   /** Returns whether all checkpoints are on this node, and starts the downloads of the others. */
@@ -71,7 +92,6 @@ public final class Predecessors {
   public SlicedIo readCheckpoints(SlicedIo.ItemPart<InheritedState> restorer) {
     List<InheritedState.Snapshot> snapshots = new ArrayList<>();
     return SlicedIo.forEach(checkpoints, checkpoint -> checkpoint.openSnapshot(snapshots::add))
-        .andThen(
-            () -> restorer.start(new InheritedState(snapshots, restoredComponents, closedSources)));
+        .andThen(() -> restorer.start(createState.apply(snapshots)));
   }
 }

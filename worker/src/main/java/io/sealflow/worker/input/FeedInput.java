@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.feed.FeedReader;
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
@@ -39,6 +40,7 @@ public final class FeedInput {
   /** Starts to read the rows of {@code feed} for the shard of {@code context}. */
   static FeedInput openRows(ShardContext context, int feed, GroupPosition start, int windowBytes) {
     int shard = context.id().shard();
+    ShardRange keys = context.getKeyRange();
     return new FeedInput(
         start,
         offsets ->
@@ -47,7 +49,7 @@ public final class FeedInput {
                 .openReader(
                     start.group(),
                     context.getStage().mode().readsOneLog() ? shard : Feeds.ALL_LOGS,
-                    new FeedView.Rows(feed, shard),
+                    new FeedView.Rows(feed, keys.shard(), keys.shardCount()),
                     offsets,
                     windowBytes,
                     context.listener()::onReady));

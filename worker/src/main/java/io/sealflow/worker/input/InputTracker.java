@@ -3,8 +3,8 @@ package io.sealflow.worker.input;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.topology.Topology;
 import java.util.Arrays;
 import java.util.List;
 
@@ -74,10 +74,17 @@ public final class InputTracker {
     offsets[logIndex] = offset;
   }
 
-  public boolean coversStep(SealStep step, Topology topology) {
+  /**
+   * Returns whether every row that {@code step} closes has been read, given that of all earlier
+   * steps.
+   */
+  public boolean coversStep(SealStep step, ClusterMetadata metadata) {
     return isSource()
         ? hasReached(getStepOffsets(step))
-        : topology.coversStep(new GroupPosition(group, offsets, completedSteps), step);
+        : metadata
+            .getVersions()
+            .getWriters(group)
+            .coversStep(new GroupPosition(group, offsets, completedSteps), step);
   }
 
   /** Returns the offsets that {@code step} names in this source; they must not be modified. */

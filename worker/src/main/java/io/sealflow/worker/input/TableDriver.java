@@ -138,7 +138,7 @@ public final class TableDriver implements InputDriver {
     return step != null
             && (limit == null || step.number() <= limit.step())
             && inputs.stream()
-                .allMatch(input -> input.getTracker().coversStep(step, context.topology()))
+                .allMatch(input -> input.getTracker().coversStep(step, context.metadata()))
         ? step
         : null;
   }

@@ -298,7 +298,7 @@ public final class UnorderedDriver implements InputDriver {
 
   private boolean isReady(SealStep step) {
     for (Input input : inputs) {
-      if (input.isAwaited && !input.getTracker().coversStep(step, context.topology())) {
+      if (input.isAwaited && !input.getTracker().coversStep(step, context.metadata())) {
         return false;
       }
     }
@@ -325,7 +325,7 @@ public final class UnorderedDriver implements InputDriver {
     if (input.getTracker().isSource()) {
       return pollChunkBelow(input, input.getTracker().getStepOffsets(step));
     }
-    return input.getTracker().coversStep(step, context.topology())
+    return input.getTracker().coversStep(step, context.metadata())
         ? null
         : input.chunks.pollChunk();
   }

@@ -76,7 +76,7 @@ final class TableEngine implements StageEngine {
   TableEngine(ShardContext context, TableLayout layout, Disk disk, MemoryBudget budget) {
     this.context = context;
     this.layout = layout;
-    keys = new ShardRange(context.id().shard(), context.getStage().shardCount());
+    keys = context.getKeyRange();
     directory = new RunDirectory(disk, budget::hasSpillSpace);
     long bufferBytes = budget.getStatePool().getCapacityBytes() / BUFFERS_PER_POOL;
     store =
@@ -178,7 +178,7 @@ final class TableEngine implements StageEngine {
 
   @Override
   public SlicedIo restoreSections(InheritedState inherited) {
-    needsEarlierRecords = !inherited.restoredComponents().contains(context.getStage().name());
+    needsEarlierRecords = !inherited.isRestored(context.getStage().name());
     List<TableSeals.State> inheritedSeals = new ArrayList<>();
     return SlicedIo.forEach(
             inherited.snapshots(),
@@ -195,7 +195,11 @@ final class TableEngine implements StageEngine {
             () ->
                 SlicedIo.of(
                     () ->
-                        seals.restoreState(inherited.closedSources(), findLimit(inheritedSeals))));
+                        seals.restoreState(
+                            inherited.isSamePlan()
+                                ? inheritedSeals.getFirst().closedSources()
+                                : inherited.closedSources(),
+                            findLimit(inheritedSeals))));
   }
 
   private long findLimit(List<TableSeals.State> inheritedSeals) {

@@ -75,6 +75,13 @@ public final class PoisonRecords {
     }
   }
 
+  /**
+   * Returns whether the journal holds every computed entry for which the replica may have voted.
+   */
+  public boolean hasKnownVotes() {
+    return recovery == null || recovery.isRecovered();
+  }
+
   /** The replica is about to discard entries, which may include committed ones. */
   public void onVotesLost() {
     if (recovery != null) {

@@ -80,7 +80,9 @@ final class CutWriter {
     topology = Objects.requireNonNull(metadata.getTopology());
     stageId = stage;
     this.stage = topology.stages().get(stage);
-    cycleWindow = new CycleWindow(metadata, stage, this.stage.shardCount());
+    cycleWindow =
+        new CycleWindow(
+            metadata, stage, () -> metadata.getVersions().getShards(stage).getLatestShards());
     if (getFeeds().anyMatch(feed -> Cycles.containsFeed(topology, feed))) {
       getFeeds()
           .filter(feed -> !Cycles.containsFeed(topology, feed))
@@ -276,7 +278,7 @@ final class CutWriter {
 
   private boolean isCovered(@Nullable SealStep step) {
     return step != null
-        && awaitedInputs.stream().allMatch(input -> input.coversStep(step, topology));
+        && awaitedInputs.stream().allMatch(input -> input.coversStep(step, metadata));
   }
 
   private boolean isWindowFull() {

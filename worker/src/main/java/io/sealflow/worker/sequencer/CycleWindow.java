@@ -3,6 +3,7 @@ package io.sealflow.worker.sequencer;
 import static io.sealflow.protocol.id.Replication.QUORUM;
 
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.IdRange;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
  * Limits the chunks that enter a cycle ahead of its shards. A shard must apply every cut in order
@@ -25,7 +26,7 @@ final class CycleWindow {
 
   private final ClusterMetadata metadata;
   private final int stage;
-  private final int shardCount;
+  private final Supplier<IdRange> shards;
 
   /** For each outstanding chunk, the offset of its cut. */
   private final Queue<Long> cutOffsets = new ArrayDeque<>();
@@ -33,10 +34,10 @@ final class CycleWindow {
   private final Map<Replica, Long> creditOffsets = new HashMap<>();
   private final Set<Replica> responsiveReplicas = new HashSet<>();
 
-  CycleWindow(ClusterMetadata metadata, int stage, int shardCount) {
+  CycleWindow(ClusterMetadata metadata, int stage, Supplier<IdRange> shards) {
+    this.shards = shards;
     this.metadata = metadata;
     this.stage = stage;
-    this.shardCount = shardCount;
   }
 
   boolean isFull() {
@@ -61,7 +62,7 @@ final class CycleWindow {
    * shard's replicas have sent a credit, although more of them are live.
    */
   boolean pollUnreachableShard() {
-    boolean isBlocked = isFull() && IntStream.range(0, shardCount).anyMatch(this::isUnreachable);
+    boolean isBlocked = isFull() && shards.get().stream().anyMatch(this::isUnreachable);
     responsiveReplicas.clear();
     return isBlocked;
   }
@@ -74,7 +75,7 @@ final class CycleWindow {
   }
 
   private boolean isApplied(long cutOffset) {
-    return IntStream.range(0, shardCount)
+    return shards.get().stream()
         .allMatch(
             shard ->
                 metadata.getShardNodes(stage, shard).stream()

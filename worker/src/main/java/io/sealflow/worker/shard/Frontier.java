@@ -4,6 +4,7 @@ import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import io.sealflow.protocol.metadata.ShardPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,14 @@ import java.util.stream.IntStream;
  * @param step the last step that was applied or skipped; 0 if the stage reads no steps
  */
 public record Frontier(List<GroupPosition> feeds, long cutOffset, long step) {
+  public static Frontier of(ShardPosition position) {
+    return new Frontier(position.feeds(), position.cutOffset(), position.step());
+  }
+
+  public ShardPosition toPosition() {
+    return new ShardPosition(feeds, cutOffset, step);
+  }
+
   /** Returns whether this frontier includes all input that {@code other} includes. */
   public boolean hasReached(Frontier other) {
     return step >= other.step

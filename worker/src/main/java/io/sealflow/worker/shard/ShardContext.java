@@ -2,6 +2,7 @@ package io.sealflow.worker.shard;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
+import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
@@ -9,9 +10,14 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ComponentStart;
+import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import io.sealflow.protocol.metadata.Resharding;
+import io.sealflow.protocol.metadata.StageHandover;
+import io.sealflow.protocol.metadata.StageShards;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Message;
@@ -61,6 +67,47 @@ public record ShardContext(
 
   public PipelineVersion getVersion() {
     return metadata.getVersions().getVersionOfStage(id.stage());
+  }
+
+  public StageShards getShards() {
+    return metadata.getVersions().getShards(id.stage());
+  }
+
+  public ShardRange getKeyRange() {
+    return getShards().getKeyRange(id.shard());
+  }
+
+  /** Returns whether a resharding has created this shard. */
+  public boolean isChild() {
+    return id.shard() >= getStage().shardCount();
+  }
+
+  /** Returns whether the shard starts from the final checkpoints of others. */
+  public boolean inheritsState() {
+    return isChild() || getVersion().number() > 1;
+  }
+
+  /** Returns whether those checkpoints are still kept. */
+  public boolean isHandoverPending() {
+    return isChild()
+        ? StageHandover.isPending(metadata, id.stage())
+        : metadata.getHandover() != null;
+  }
+
+  /** Returns whether the shard is stopping at the barrier of a replacement or a resharding. */
+  public boolean isSwitching() {
+    Resharding resharding = Resharding.findRunning(metadata, id.stage());
+    return metadata.isSwitching() || (resharding != null && resharding.phase().isSwitching());
+  }
+
+  /** Returns {@code positions}, which are in the order of the stage's outputs, as ends. */
+  public List<LogEnd> getLogEnds(List<OutputPosition> positions) {
+    List<LogEnd> ends = new ArrayList<>();
+    for (LogId log : getOutputLogs()) {
+      OutputPosition position = positions.get(ends.size());
+      ends.add(new LogEnd(log, position.offset(), position.hash(), position.recordEnd()));
+    }
+    return ends;
   }
 
   public List<PoisonDecisions.Decision> getPoisonDecisions() {
@@ -140,8 +187,13 @@ public record ShardContext(
     return !getStage().stepSources().isEmpty();
   }
 
-  /** Returns the frontier at the barrier from which the shard's pipeline version starts. */
+  /** Returns the frontier at the barrier from which the shard starts. */
   public Frontier getInitialFrontier() {
+    StageHandover handover = StageHandover.findHandover(metadata, id.stage());
+    IdRange latest = getShards().getLatestShards();
+    if (handover != null && latest.contains(id.shard())) {
+      return Frontier.of(handover.getPosition(latest, id.shard()));
+    }
     Barrier start = getVersion().start();
     return new Frontier(
         getStage().feeds().stream()
@@ -149,6 +201,10 @@ public record ShardContext(
             .toList(),
         0,
         readsSteps() ? start.step() : 0);
+  }
+
+  public List<OutputPosition> getInitialPositions() {
+    return Collections.nCopies(getStage().outputs().size(), OutputPosition.START);
   }
 
   /** Returns the offsets of {@code frontier} for each feed, and for the cut log if there is one. */
@@ -192,7 +248,7 @@ public record ShardContext(
   /** Returns the number of shards of the stage on this node, including this one. */
   public int countLocalShards() {
     int count = 0;
-    for (int shard = 0; shard < getStage().shardCount(); shard++) {
+    for (int shard : getShards().getSiblings(id.shard()).toList()) {
       if (shard == id.shard()
           || metadata.getShardNodes(id.stage(), shard).contains(node.node().id())) {
         count++;

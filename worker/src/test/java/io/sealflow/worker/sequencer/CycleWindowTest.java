@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -31,7 +32,7 @@ class CycleWindowTest {
           new NodeRecord(
               Simulation.createNodeSpec(id, NodeRole.WORKER), 1, id < liveCount, false, 0));
     }
-    CycleWindow window = new CycleWindow(metadata, 0, 1);
+    CycleWindow window = new CycleWindow(metadata, 0, () -> new IdRange(0, 1));
     for (int cutOffset = 0; cutOffset < chunkCount; cutOffset++) {
       window.addChunk(cutOffset);
     }
