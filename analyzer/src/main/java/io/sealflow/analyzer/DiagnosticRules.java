@@ -24,6 +24,10 @@ record DiagnosticRules(
   private static final long LARGE_BUFFER_MILLIS = 3_600_000;
 
   List<Diagnostic> findDiagnostics() {
+    Optional<Diagnostic> missingTime = checkEventTime();
+    if (missingTime.isPresent()) {
+      return List.of(missingTime.get());
+    }
     return Stream.of(
             checkFinality(),
             checkDefaultOrder().or(this::checkRequestedOrder),
@@ -32,6 +36,20 @@ record DiagnosticRules(
             checkState())
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** Arrival order cannot stand in for the event time that a setting measures. */
+  private Optional<Diagnostic> checkEventTime() {
+    String key = component.component().findEventTimeKey();
+    return key == null || component.release() == Release.PREFIX
+        ? Optional.empty()
+        : createError(
+            "NO_SEALED_TIME",
+            "has `"
+                + key
+                + "`, which needs its records in the order of a sealed time, but "
+                + SealPreconditions.findPrefixViolation(component, streams).orElseThrow()
+                + "; seal each source by its event time, and keep that field under one name");
   }
 
   /** An order gives agreement, never completeness: an ordered hourly total is still never final. */
@@ -224,8 +242,8 @@ record DiagnosticRules(
           case Component.Custom _ ->
               "add a sealed window to the gate, unless the class expires or clears its state";
           case Component.Join _ ->
-              "add a sealed window to `on`, or join within an `interval` of sealed times";
-          default -> "add a sealed window to `by`, unless it has few values";
+              "add a sealed window to `on`, set a `ttl`, or join within an `interval` of sealed times";
+          default -> "set a `ttl` or add a sealed window to `by`, unless it has few values";
         };
     return createDiagnostic(
         Diagnostic.Severity.WARNING,

@@ -43,6 +43,10 @@ final class MonotoneThresholdRule {
 
   /** Returns why the threshold depends on order, or nothing if it is confluent. */
   Optional<String> findViolation() {
+    if (threshold.signature().ttlMillis() > 0) {
+      return Optional.of(
+          "whether a group has expired by its `ttl` depends on the records before it");
+    }
     for (NamedExpression named : threshold.select()) {
       if (!isConstantInGroup(named.expression())) {
         return Optional.of(

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *       the exemption when the hour closes. A reader's seal does not protect the state it reads.
  *   <li>{@code order_by} starts with a sealed time of all inputs: seal, by prefix. Readers count,
  *       because a late read would see writes that follow it. A reference stream delays the first
- *       release until its end. A {@code latest} join has a default order.
+ *       release until its end. A {@code latest} join has a default order, and so has each component
+ *       of {@link EventTimeRule}.
  *   <li>Otherwise: order.
  * </ol>
  *
@@ -87,10 +88,7 @@ final class PlacementRule {
 
   private Placement placeByRules(boolean confluent, List<SealTerm> partitionTerms) {
     List<SortKey> orderBy = signature.orderBy();
-    List<SortKey> prefixOrder =
-        LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)
-            ? LatestJoinRule.findDefaultOrder(signature, streamTerms)
-            : orderBy;
+    List<SortKey> prefixOrder = getPrefixOrder();
     List<SealTerm> prefixTerms =
         getPrefixTerms(prefixOrder, partitionTerms.isEmpty() || canFinishReferenceWrites());
     boolean byPartition = signature.release() != Release.PREFIX && !partitionTerms.isEmpty();
@@ -118,6 +116,15 @@ final class PlacementRule {
         holdBackPartitions(partitionTerms, prefixTerms),
         prefixTerms,
         prefixOrder);
+  }
+
+  private List<SortKey> getPrefixOrder() {
+    if (LatestJoinRule.needsDefaultOrder(component, streamTerms, rules)) {
+      return LatestJoinRule.findDefaultOrder(signature, streamTerms);
+    }
+    return component.findEventTimeKey() != null && signature.orderBy().isEmpty()
+        ? EventTimeRule.findDefaultOrder(signature, streamTerms, rules)
+        : signature.orderBy();
   }
 
   /** Returns {@link ComponentAnalysis#readerTerms}. */
@@ -163,6 +170,7 @@ final class PlacementRule {
       return List.of();
     }
     return restrictTerms(signature.inputs(), List.of(field)).stream()
+        .map(term -> EventTimeRule.awaitPeriod(term, component.timing()))
         .map(term -> term.convertToTimed(field, TimeMapping.IDENTITY))
         .toList();
   }

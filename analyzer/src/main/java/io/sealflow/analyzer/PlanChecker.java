@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
@@ -9,12 +10,14 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
+import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ final class PlanChecker {
       checker.checkPlacement(component);
       checker.checkWaits(component);
       checker.checkLatestJoin(component);
+      checker.checkEventTime(component);
       component.component().getOutputs().forEach(output -> checker.checkOutput(component, output));
     }
     checker.violations.addAll(new TableChecker(analysis).findViolations());
@@ -207,6 +211,41 @@ final class PlanChecker {
           component.getName(),
           "matches inputs with sealed times in arrival order");
     }
+  }
+
+  /**
+   * Only release by prefix applies records in event time order, and a period or session ends after
+   * its records.
+   */
+  private void checkEventTime(ComponentAnalysis component) {
+    if (component.component().findEventTimeKey() == null || hasError(component)) {
+      return;
+    }
+    AggregateTiming timing = component.component().timing();
+    require(
+        component.release() == Release.PREFIX,
+        component.getName(),
+        "measures event time without its order");
+    require(
+        !timing.isPeriodic()
+            || getTimeFields(component.prefixTerms())
+                .map(SealTerm.TimeField::closing)
+                .allMatch(
+                    closing ->
+                        closing.equals(TimeMapping.END_OF_STREAM)
+                            || closing.apply(timing.everyMillis() + 1) % timing.everyMillis() == 0),
+        component.getName(),
+        "does not wait for the end of a period");
+    require(
+        !timing.hasSessions()
+            || getTimeFields(analysis.getStream(component.getName()).terms())
+                .allMatch(field -> field.name().equals(SlidingWindow.END_FIELD)),
+        component.getName(),
+        "is sealed by another time than the end of its sessions");
+  }
+
+  private static Stream<SealTerm.TimeField> getTimeFields(List<SealTerm> terms) {
+    return terms.stream().flatMap(term -> term.timeFields().stream());
   }
 
   private boolean hasSealedTime(Signature.Input input) {

@@ -56,7 +56,10 @@ public final class SealPreconditions {
       return Optional.empty();
     }
     if (signature.orderBy().isEmpty()) {
-      return Optional.of("it has no `order_by`");
+      return Optional.of(
+          component.component().findEventTimeKey() == null
+              ? "it has no `order_by`"
+              : describeMissingTime(signature, streams));
     }
     SortKey first = signature.orderBy().getFirst();
     for (Signature.Input input : signature.inputs()) {
@@ -67,7 +70,9 @@ public final class SealPreconditions {
       for (SealTerm term : stream.terms()) {
         if (first.descending() || term.findTimeField(first.field()) == null) {
           return Optional.of(
-              "`order_by` starts with `"
+              (component.component().findEventTimeKey() == null
+                      ? "`order_by` starts with `"
+                      : "its time is `")
                   + first
                   + "`, which is not an ascending sealed time of `"
                   + term.source()
@@ -76,6 +81,19 @@ public final class SealPreconditions {
       }
     }
     return Optional.empty();
+  }
+
+  private static String describeMissingTime(
+      Signature signature, Map<String, StreamAnalysis> streams) {
+    for (Signature.Input input : signature.inputs()) {
+      StreamAnalysis stream = Objects.requireNonNull(streams.get(input.stream()));
+      if (stream.terms().stream().noneMatch(SealTerm::isTimed)) {
+        return stream.isSealed()
+            ? "its input `" + stream.name() + "` is sealed without a time"
+            : describeUnsealed(stream);
+      }
+    }
+    return "no single field is the sealed time of all its records";
   }
 
   private static String describeUnsealed(StreamAnalysis stream) {

@@ -134,11 +134,8 @@ final class SealPropagation {
     if (path.isFinal() && getPlacement(component).partitionTerms().isEmpty()) {
       return new SealLoss("the partitions of `" + name + "` never close", null);
     }
-    SlidingWindow sliding = component.sliding();
-    if (sliding != null) {
-      // A time in `by` says nothing about the windows in which its group is emitted.
-      carried.addAll(new TimeRangeRule(component, this::getTerms, rules).getWindowTerms(sliding));
-      return null;
+    if (component.sliding() != null || component.timing().hasSessions()) {
+      return carryWindowTerms(component, carried);
     }
     List<SealTerm> required = new ArrayList<>(inputTerms);
     List<String> commonTimeFields = SealTerms.getCommonTimeFields(inputTerms);
@@ -182,6 +179,22 @@ final class SealPropagation {
     return null;
   }
 
+  /**
+   * A time in {@code by} says nothing about the windows or sessions in which its group is emitted.
+   */
+  private @Nullable SealLoss carryWindowTerms(Component component, List<SealTerm> carried) {
+    SlidingWindow sliding = component.sliding();
+    List<SealTerm> terms =
+        sliding == null
+            ? EventTimeRule.getSessionTerms(
+                getPlacement(component).prefixTerms(), component.timing().sessionGapMillis())
+            : new TimeRangeRule(component, this::getTerms, rules).getWindowTerms(sliding);
+    carried.addAll(terms);
+    return terms.isEmpty()
+        ? new SealLoss("the windows of `" + component.getName() + "` never end", null)
+        : null;
+  }
+
   /** Records that wait for the end of a reference stream keep their time fields. */
   private SealTerm addTimeField(SealTerm awaited, SealTerm related, List<String> names) {
     return rules == RuleVersion.V1 || names.isEmpty()
@@ -202,7 +215,8 @@ final class SealPropagation {
   private List<SealTerm> getPartnerTerms(Component component, ComponentPath path) {
     if (rules == RuleVersion.V1
         || !(component instanceof Component.Join join)
-        || join.kind() != Component.JoinKind.INNER) {
+        || join.kind() != Component.JoinKind.INNER
+        || join.signature().ttlMillis() > 0) {
       return List.of();
     }
     int index = join.signature().paths().indexOf(path);

@@ -15,7 +15,9 @@ import java.util.Optional;
 public record StateGrowth(ComponentAnalysis component, Map<String, StreamAnalysis> streams) {
   /** Returns why the state is never freed, or nothing if it is or if there is none. */
   public Optional<String> findRetentionCause() {
-    if (component.isStateless() || isFreedByInterval()) {
+    if (component.isStateless()
+        || isFreedByInterval()
+        || component.component().getIdleTimeoutMillis() > 0) {
       return Optional.empty();
     }
     if (component.component().interval() != null && component.partitionTerms().isEmpty()) {

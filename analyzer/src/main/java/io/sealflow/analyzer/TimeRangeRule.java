@@ -139,6 +139,7 @@ record TimeRangeRule(
                 List<SealTerm> terms = getTerms(input);
                 return isInnerJoin
                         && rules != RuleVersion.V1
+                        && component.signature().ttlMillis() == 0
                         && terms.stream().allMatch(SealTerm::awaitsEndOfStream)
                     ? terms
                     : List.of();

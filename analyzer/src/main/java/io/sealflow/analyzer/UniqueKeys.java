@@ -266,9 +266,12 @@ final class UniqueKeys {
 
   private static boolean emitsOncePerKey(Component component, Set<String> key) {
     return key.containsAll(component.signature().getEffectiveGate())
+        && component.signature().ttlMillis() == 0
         && switch (component) {
           case Component.Aggregate aggregate ->
-              !aggregate.running() && emitsOncePerRecord(aggregate, key);
+              aggregate.timing().hasSessions()
+                  ? key.contains(SlidingWindow.START_FIELD) || key.contains(SlidingWindow.END_FIELD)
+                  : !aggregate.running() && emitsOncePerRecord(aggregate, key);
           case Component.Top top -> top.limit() == 1 || key.containsAll(getAddedFields(top));
           case Component.Sequence sequence -> key.containsAll(getAddedFields(sequence));
           case Component.Threshold _, Component.Deduplicate _, Component.Distinct _ -> true;

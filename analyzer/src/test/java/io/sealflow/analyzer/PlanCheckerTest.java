@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealflow.model.Release;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.load.PipelineLoader;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanCheckerTest {
   @Test
@@ -42,6 +45,23 @@ class PlanCheckerTest {
 
     assertThatThrownBy(() -> PlanChecker.checkPlan(changed))
         .hasMessageContaining("does not wait for every source");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"recent_cards", "recent_limits", "pairs", "totals", "profiles", "visits"})
+  void rejectsAnEventTimeSettingWithoutReleaseByPrefix(String name) {
+    Analysis analysis =
+        Analyzer.analyze(
+            PipelineLoader.loadFile(Path.of("src/test/resources/cases/event-time-settings.yaml")));
+    ComponentAnalysis component = analysis.getComponent(name);
+    for (Coordination coordination : Coordination.values()) {
+      Release release = coordination == Coordination.SEAL ? Release.PARTITION : null;
+      Analysis changed =
+          replaceComponent(analysis, component, coordination, release, component.partitionTerms());
+
+      assertThatThrownBy(() -> PlanChecker.checkPlan(changed))
+          .hasMessageContaining("'" + name + "' measures event time without its order");
+    }
   }
 
   private static Analysis replaceComponent(

@@ -39,6 +39,34 @@ public sealed interface Component {
     return null;
   }
 
+  /**
+   * Returns the settings of an aggregate, and {@link AggregateTiming#NONE} for any other component.
+   */
+  default AggregateTiming timing() {
+    return AggregateTiming.NONE;
+  }
+
+  /**
+   * Returns the key of the pipeline file for which records must be applied in the order of a sealed
+   * time, or null.
+   */
+  default @Nullable String findEventTimeKey() {
+    if (timing().isRolling()) {
+      return "rolling";
+    } else if (timing().hasSessions()) {
+      return "session";
+    } else if (signature().ttlMillis() > 0) {
+      return "ttl";
+    }
+    return timing().isPeriodic() ? "every" : null;
+  }
+
+  /** Returns the event time without a record after which a partition's state ends, or 0. */
+  default long getIdleTimeoutMillis() {
+    return Math.max(
+        signature().ttlMillis(), Math.max(timing().rollingMillis(), timing().sessionGapMillis()));
+  }
+
   /** Returns the value of {@code type} in the pipeline file. */
   default String getTypeName() {
     return this instanceof Mapping ? "map" : getClass().getSimpleName().toLowerCase(Locale.ROOT);
@@ -96,8 +124,8 @@ public sealed interface Component {
   }
 
   /**
-   * Emits {@code by}, then the start and end of a {@code sliding} window, if any, then {@code
-   * compute}.
+   * Emits {@code by}, then the start and end of a {@code sliding} window or a session, if any, then
+   * {@code compute}.
    *
    * @param compute expressions that read only {@code by} fields outside their aggregates; if {@code
    *     running}, any field of the current record
@@ -111,8 +139,14 @@ public sealed interface Component {
       @Nullable Expression having,
       boolean running,
       @Nullable SlidingWindow sliding,
+      AggregateTiming timing,
       RuleVersion rules)
-      implements Component {}
+      implements Component {
+    /** Returns this aggregate with other results. */
+    public Aggregate withResults(List<NamedExpression> newCompute, @Nullable Expression newHaving) {
+      return new Aggregate(signature, by, newCompute, newHaving, running, sliding, timing, rules);
+    }
+  }
 
   /**
    * Emits {@code by}, then {@code select}, once per group, at the first record that makes {@code

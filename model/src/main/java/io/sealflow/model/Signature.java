@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param paths a threshold's path is OW here; the analyzer relabels it CW if it is monotone
  * @param orderBy the explicit {@code order_by}, or empty
  * @param release the requested release, or null
+ * @param ttlMillis the event time without a write after which a built-in's partition expires, or 0
  */
 public record Signature(
     String name,
@@ -29,7 +31,22 @@ public record Signature(
     List<SortKey> orderBy,
     @Nullable Release release,
     boolean forceOrder,
-    int replicas) {
+    int replicas,
+    long ttlMillis) {
+
+  /** Creates the signature of a component without {@code ttl}. */
+  public Signature(
+      String name,
+      Position position,
+      List<Input> inputs,
+      List<Output> outputs,
+      List<ComponentPath> paths,
+      List<SortKey> orderBy,
+      @Nullable Release release,
+      boolean forceOrder,
+      int replicas) {
+    this(name, position, inputs, outputs, paths, orderBy, release, forceOrder, replicas, 0);
+  }
 
   /** The input {@code name}, which reads {@code stream}. */
   public record Input(String name, String stream, Schema schema) {}
@@ -122,5 +139,43 @@ public record Signature(
 
   public List<Schema> getInputSchemas() {
     return inputs.stream().map(Input::schema).toList();
+  }
+
+  /** Returns this signature with {@code field} as the last one of each input and of the gate. */
+  public Signature appendGateField(Field field) {
+    List<String> gate =
+        Stream.concat(getEffectiveGate().stream(), Stream.of(field.name())).toList();
+    return new Signature(
+        name,
+        position,
+        inputs.stream()
+            .map(
+                input ->
+                    new Input(
+                        input.name(),
+                        input.stream(),
+                        new Schema(
+                            Stream.concat(input.schema().fields().stream(), Stream.of(field))
+                                .toList())))
+            .toList(),
+        outputs,
+        paths.stream()
+            .map(
+                path ->
+                    new ComponentPath(
+                        path.from(),
+                        path.to(),
+                        path.label(),
+                        gate,
+                        path.preserves(),
+                        path.emits(),
+                        path.isFinal(),
+                        path.commutative()))
+            .toList(),
+        orderBy,
+        release,
+        forceOrder,
+        replicas,
+        ttlMillis);
   }
 }

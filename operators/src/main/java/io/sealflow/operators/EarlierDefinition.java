@@ -86,8 +86,7 @@ public record EarlierDefinition(
     return switch (component) {
       case Component.Threshold(var signature, var by, _, _, var rules) ->
           new Component.Threshold(signature, by, Objects.requireNonNull(condition), results, rules);
-      case Component.Aggregate(var signature, var by, _, _, var running, var sliding, var rules) ->
-          new Component.Aggregate(signature, by, results, condition, running, sliding, rules);
+      case Component.Aggregate aggregate -> aggregate.withResults(results, condition);
       case Component.Mapping(var signature, _) -> new Component.Mapping(signature, results);
       case Component.Filter(var signature, _) ->
           new Component.Filter(signature, Objects.requireNonNull(condition));

@@ -133,14 +133,9 @@ public final class StreamGraph {
         createCondition(
             start, SlidingWindow.START_FIELD, aggregate.getOutputs().getFirst().schema());
     Expression having = aggregate.having();
-    return new Component.Aggregate(
-        aggregate.signature(),
-        aggregate.by(),
+    return aggregate.withResults(
         aggregate.compute(),
-        having == null ? isComplete : new Expression.And(List.of(isComplete, having)),
-        aggregate.running(),
-        aggregate.sliding(),
-        aggregate.rules());
+        having == null ? isComplete : new Expression.And(List.of(isComplete, having)));
   }
 
   public @Nullable WindowStart findWindowStart(String component) {

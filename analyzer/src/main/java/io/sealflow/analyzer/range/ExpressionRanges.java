@@ -216,7 +216,7 @@ public record ExpressionRanges(
           aggregated
               .getArgumentRange(aggregate)
               .combine(Range.of(1, MAX_COUNT), BigInteger::multiply);
-      case MIN, MAX, AVG -> aggregated.getArgumentRange(aggregate);
+      case MIN, MAX, AVG, LAG -> aggregated.getArgumentRange(aggregate);
     };
   }
 

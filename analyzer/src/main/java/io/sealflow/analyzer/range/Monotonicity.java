@@ -126,7 +126,7 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
           aggregate.type().isExactNumber()
               ? Direction.INCREASING.scale(ranges.getArgumentRange(aggregate))
               : Direction.UNKNOWN;
-      case AVG -> Direction.UNKNOWN;
+      case AVG, LAG -> Direction.UNKNOWN;
     };
   }
 

@@ -83,6 +83,14 @@ record Derivation(Analysis analysis, ComponentAnalysis component) {
                 && component.release() == Release.PREFIX))) {
       return "Only records that are close in a sealed time interact, so each result becomes complete.";
     }
+    String timeKey = component.component().findEventTimeKey();
+    if (timeKey != null && component.release() == Release.PREFIX) {
+      return "`"
+          + timeKey
+          + "` measures event time, and `"
+          + component.orderBy().getFirst()
+          + "` is a sealed time of every input.";
+    }
     if (component.release() == Release.PARTITION) {
       return "The partition key covers the seals of every writer, so each partition closes.";
     }

@@ -7,6 +7,7 @@ import io.sealflow.analyzer.SealPreconditions;
 import io.sealflow.analyzer.StateGrowth;
 import io.sealflow.analyzer.report.Explanation.AwaitedSource;
 import io.sealflow.analyzer.report.Explanation.StateBound;
+import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Durations;
@@ -101,6 +102,22 @@ final class Explainer {
 
   /** Returns a clause that says what depends on order or on completeness. */
   private String describeSensitivity() {
+    AggregateTiming timing = component.component().timing();
+    if (timing.isRolling()) {
+      return "each result covers the "
+          + Durations.formatMillis(timing.rollingMillis())
+          + " up to its record";
+    } else if (timing.hasSessions()) {
+      return "a record within "
+          + Durations.formatMillis(timing.sessionGapMillis())
+          + " of the last one extends its session";
+    }
+    return signature.ttlMillis() > 0
+        ? "whether a key has expired by its `ttl` depends on the records before it"
+        : describeTypeSensitivity();
+  }
+
+  private String describeTypeSensitivity() {
     return switch (component.component()) {
       case Component.Threshold _ -> String.valueOf(component.thresholdViolation());
       case Component.Aggregate aggregate ->
@@ -151,11 +168,21 @@ final class Explainer {
           + "` order as the seals of "
           + Phrases.joinNames(
               component.prefixTerms().stream().map(SealTerm::source).distinct().toList(), "and")
-          + " advance";
+          + " advance"
+          + describePeriod();
     }
     return component.gate().isEmpty()
         ? "it waits for the end of " + sources
         : "it waits until the seals of " + sources + " close each " + key;
+  }
+
+  private String describePeriod() {
+    AggregateTiming timing = component.component().timing();
+    return timing.isPeriodic()
+        ? ", and emits the last result of each "
+            + Durations.formatMillis(timing.everyMillis())
+            + " when they pass its end"
+        : "";
   }
 
   private String describeOrder() {
@@ -238,6 +265,13 @@ final class Explainer {
   }
 
   private String describeFreeing() {
+    long timeoutMillis = component.component().getIdleTimeoutMillis();
+    if (timeoutMillis > 0) {
+      return "Freed when the seals are "
+          + Durations.formatMillis(timeoutMillis)
+          + " past the last record"
+          + (component.gate().isEmpty() ? "." : " of a " + key + ".");
+    }
     if (component.component().sliding() != null) {
       return "Freed when a seal closes the last window of a record.";
     }

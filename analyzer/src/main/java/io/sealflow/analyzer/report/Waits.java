@@ -56,11 +56,28 @@ final class Waits {
   long getWaitMillis(ComponentAnalysis component, ComponentPath path, SealTerm term) {
     String stream = component.component().signature().getInput(path.from()).stream();
     SlidingWindow sliding = component.component().sliding();
-    SealTerm awaited = sliding == null ? term : sliding.extendToLastWindow(term);
+    SealTerm awaited =
+        sliding == null ? delayByGap(term, component) : sliding.extendToLastWindow(term);
     return windowTerms.computeIfAbsent(stream, this::getTermsWithDistinctWindows).stream()
         .mapToLong(own -> delays.getDelayMillis(SealTerms.copyWindows(awaited, own)))
         .max()
         .orElseGet(() -> delays.getDelayMillis(awaited));
+  }
+
+  /** The last record of a session waits for the gap that follows it. */
+  private static SealTerm delayByGap(SealTerm term, ComponentAnalysis component) {
+    long gapMillis = component.component().timing().sessionGapMillis();
+    return gapMillis == 0 || term.awaitsEndOfStream()
+        ? term
+        : new SealTerm(
+            term.source(),
+            term.keyCopies(),
+            term.timeFields().stream()
+                .map(
+                    field ->
+                        new SealTerm.TimeField(
+                            field.name(), field.window(), field.closing().appendShift(-gapMillis)))
+                .toList());
   }
 
   private Collection<SealTerm> getTermsWithDistinctWindows(String stream) {

@@ -7,6 +7,8 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
+import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -261,6 +263,20 @@ public final class LocalPipeline {
     return shards.stream()
         .mapToLong(shard -> shard.replicas().getFirst().getEngine().getWindowStateBytes())
         .sum();
+  }
+
+  /** Compacts the state of the first replicas, and returns the size of its files. */
+  public long compactState() {
+    long byteCount = 0;
+    for (var shard : shards) {
+      StageEngine engine = shard.replicas().getFirst().getEngine();
+      for (boolean hasWork = true; hasWork; ) {
+        hasWork = engine.maintainState();
+      }
+      byteCount +=
+          engine.getStateStatistics().values().stream().mapToLong(StateStatistics::diskBytes).sum();
+    }
+    return byteCount;
   }
 
   /** Returns the number of spill files in use, in the first replicas. */

@@ -15,5 +15,7 @@ public enum AggregateFunction {
   /** The greatest value of any type, in canonical order. */
   MAX,
   /** The {@link #SUM} converted to float64 and divided by the count. Always of type float64. */
-  AVG
+  AVG,
+  /** The value, null included, in the last record before the current one that passes the filter. */
+  LAG
 }

@@ -64,6 +64,7 @@ public final class Expressions {
       case Aggregate aggregate ->
           switch (aggregate.function()) {
             case COUNT, COUNT_DISTINCT -> false;
+            case LAG -> true;
             case SUM, MIN, MAX, AVG -> aggregate.filter() != null || hasNullableOperand(aggregate);
           };
       default -> hasNullableOperand(expression);

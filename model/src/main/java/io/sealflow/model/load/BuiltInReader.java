@@ -3,6 +3,7 @@ package io.sealflow.model.load;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.LookupTable;
@@ -13,6 +14,7 @@ import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.load.ExpressionResolver.Aggregates;
 import io.sealflow.model.load.ExpressionResolver.Scope;
 import io.sealflow.model.text.InputSchema;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ final class BuiltInReader {
   private final ValueReader values;
   private final SignatureReader signatures;
   private final TableReader tables;
+  private final EventTimeReader eventTime;
 
   BuiltInReader(
       ComponentDefinition definition,
@@ -51,6 +54,7 @@ final class BuiltInReader {
     this.values = values;
     this.signatures = new SignatureReader(definition, inputs, values.errors());
     this.tables = tables;
+    this.eventTime = new EventTimeReader(definition, values.errors());
   }
 
   Component readComponent() {
@@ -247,37 +251,46 @@ final class BuiltInReader {
 
   private Component readAggregate() {
     List<String> by = readKey("by");
-    Node emit = section.find("emit");
-    boolean running =
-        emit != null
-            && values
+    Node emitNode = section.find("emit");
+    String emit =
+        emitNode == null
+            ? ""
+            : values
                 .errors()
-                .getOrDefault(() -> emit.asChoice("emit", List.of("final", "running")), "")
-                .equals("running");
+                .getOrDefault(() -> emitNode.asChoice("emit", List.of("final", "running")), "");
+    AggregateTiming timing = eventTime.readTiming(emit);
+    boolean running = emit.equals("running") || timing.isRolling();
     List<NamedExpression> compute =
         values.readExpressions(
             section.require("compute"),
             "compute",
-            new Scope(input.schema(), inputDescription, true, running ? null : by));
+            new Scope(
+                input.schema(),
+                inputDescription,
+                running ? Aggregates.RUNNING : Aggregates.UNORDERED,
+                running ? null : by));
+    boolean isFinal = !running && !timing.hasSessions();
     boolean commutative =
-        !running
+        isFinal
             && compute.stream()
                 .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
                 .noneMatch(Expressions::isFloatSum);
     SlidingWindow sliding =
-        new TimeRangeReader(section, values.errors()).readSliding(input, running);
+        new TimeRangeReader(section, values.errors()).readSliding(input, emit.equals("running"));
+    FieldType boundType =
+        timing.hasSessions() ? eventTime.readSessionType(input) : FieldType.TIMESTAMP;
     // The placeholders only give the bounds of a window their type.
     List<NamedExpression> bounds =
         Stream.of(SlidingWindow.START_FIELD, SlidingWindow.END_FIELD)
-            .filter(_ -> sliding != null)
-            .map(name -> new NamedExpression(name, new Expression.Literal(FieldType.TIMESTAMP, 0L)))
+            .filter(_ -> sliding != null || timing.hasSessions())
+            .map(name -> new NamedExpression(name, new Expression.Literal(boundType, 0L)))
             .toList();
     Signature signature =
         createProjection(
             concatenate(concatenate(createReferences(by), bounds), compute),
             PathLabel.OW,
             by,
-            !running,
+            isFinal,
             commutative);
     Expression having =
         section.find("having") == null
@@ -289,12 +302,12 @@ final class BuiltInReader {
                     signature.outputs().getFirst().schema(),
                     "the output of '" + definition.name() + "'"));
     return new Component.Aggregate(
-        signature, by, compute, having, running, sliding, values.parser().getRules());
+        signature, by, compute, having, running, sliding, timing, values.parser().getRules());
   }
 
   private Component readThreshold() {
     List<String> by = readKey("by");
-    Scope scope = new Scope(input.schema(), inputDescription, true, null);
+    Scope scope = new Scope(input.schema(), inputDescription, Aggregates.UNORDERED, null);
     Expression when = values.readCondition(section, "when", scope);
     Node selectNode = section.find("select");
     List<NamedExpression> select =
@@ -408,8 +421,9 @@ final class BuiltInReader {
 
   private Signature createSignature(List<Field> fields, ComponentPath... paths) {
     Schema schema = values.createSchema(fields, definition.position());
-    return signatures.readSignature(
-        List.of(new Signature.Output(OUTPUT, definition.name(), schema)), List.of(paths));
+    return eventTime.applyKeys(
+        signatures.readSignature(
+            List.of(new Signature.Output(OUTPUT, definition.name(), schema)), List.of(paths)));
   }
 
   private static <T> List<T> concatenate(List<T> first, List<T> second) {

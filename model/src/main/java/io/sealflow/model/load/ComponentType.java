@@ -8,13 +8,13 @@ enum ComponentType {
   MAP("input select add"),
   UNION("inputs"),
   LOOKUP("input table fields on"),
-  DISTINCT("input by"),
-  JOIN("inputs on kind interval"),
-  AGGREGATE("input by compute having emit sliding"),
-  THRESHOLD("input by when select"),
+  DISTINCT("input by ttl"),
+  JOIN("inputs on kind interval ttl"),
+  AGGREGATE("input by compute having emit every sliding rolling session ttl"),
+  THRESHOLD("input by when select ttl"),
   TOP("input by limit as"),
-  DEDUPLICATE("input by"),
-  SEQUENCE("input by as"),
+  DEDUPLICATE("input by ttl"),
+  SEQUENCE("input by as ttl"),
   CUSTOM("class inputs outputs paths parameters");
 
   private final String specificKeys;

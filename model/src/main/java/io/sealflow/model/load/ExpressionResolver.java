@@ -24,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the parse tree of one expression into a typed {@link Expression}. */
 final class ExpressionResolver {
+  /** The aggregate functions that an expression may call. */
+  enum Aggregates {
+    NONE,
+    /** All but {@code lag}. */
+    UNORDERED,
+    RUNNING
+  }
+
   /**
    * What an expression may refer to.
    *
@@ -33,10 +41,10 @@ final class ExpressionResolver {
   record Scope(
       Schema schema,
       String description,
-      boolean allowsAggregates,
+      Aggregates aggregates,
       @Nullable List<String> groupFields) {
     static Scope createScalar(Schema schema, String description) {
-      return new Scope(schema, description, false, null);
+      return new Scope(schema, description, Aggregates.NONE, null);
     }
   }
 
@@ -45,7 +53,8 @@ final class ExpressionResolver {
           "bigint", "int64", "integer", "int64", "int", "int64", "double", "float64", "float",
           "float64", "boolean", "bool", "varchar", "string", "text", "string");
 
-  private static final Set<String> ZERO_SIGN_READERS = Set.of("concat", "count", "min", "max");
+  private static final Set<String> ZERO_SIGN_READERS =
+      Set.of("concat", "count", "min", "max", "lag");
 
   private final Node.Scalar text;
   private final Scope scope;
@@ -386,7 +395,12 @@ final class ExpressionResolver {
               position)
           .resolveScalar(parser.getZoneReader());
     }
-    if (!scope.allowsAggregates()) {
+    if (name.equals("lag") && scope.aggregates() != Aggregates.RUNNING) {
+      throw ErrorCode.INVALID_VALUE.createException(
+          position,
+          "lag() is not allowed here; it belongs in the compute of an aggregate with 'rolling' or 'emit: running', outside other aggregates");
+    }
+    if (scope.aggregates() == Aggregates.NONE) {
       throw ErrorCode.INVALID_VALUE.createException(
           position,
           "the aggregate "

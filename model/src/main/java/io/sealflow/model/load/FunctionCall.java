@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Type-checks one call of a function. {@code name} is in lower case. */
 record FunctionCall(String name, List<Expression> arguments, Position position) {
-  static final List<String> AGGREGATE_NAMES = List.of("count", "sum", "min", "max", "avg");
+  static final List<String> AGGREGATE_NAMES = List.of("count", "sum", "min", "max", "avg", "lag");
   private static final List<String> REWRITTEN_NAMES =
       List.of("window", "coalesce", "nullif", "mod");
   private static final Map<String, String> ALIASES =
@@ -40,7 +40,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
               argument,
               filter,
               FieldType.INT64);
-      case MIN, MAX -> new Expression.Aggregate(function, argument, filter, argument.type());
+      case MIN, MAX, LAG -> new Expression.Aggregate(function, argument, filter, argument.type());
       case SUM -> new Expression.Aggregate(function, getNumber(), filter, argument.type());
       case AVG -> new Expression.Aggregate(function, getNumber(), filter, FieldType.FLOAT64);
     };

@@ -89,7 +89,7 @@ record TimeRangeReader(Node.Mapping section, ErrorCollector errors) {
     return details;
   }
 
-  private static String readTimeField(Node node, Signature.Input input) {
+  static String readTimeField(Node node, Signature.Input input) {
     Field field =
         ValueReader.requireField(
             node.asScalar("time").text(),

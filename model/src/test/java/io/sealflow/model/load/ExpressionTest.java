@@ -40,7 +40,8 @@ class ExpressionTest {
   private static Expression resolveText(String text, RuleVersion rules) {
     return ExpressionResolver.resolveText(
         new Node.Scalar(Position.START, text, true, 0),
-        new ExpressionResolver.Scope(SCHEMA, "the test", true, null),
+        new ExpressionResolver.Scope(
+            SCHEMA, "the test", ExpressionResolver.Aggregates.UNORDERED, null),
         new ExpressionParser(rules, new ZoneReader(Map.of())),
         new TimestampDefaults(rules, Set.of()).getType("test"));
   }

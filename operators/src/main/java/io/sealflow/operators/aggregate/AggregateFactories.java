@@ -14,6 +14,8 @@ import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.ExpressionProperties;
 import io.sealflow.operators.keyed.BuiltInFactory;
 import io.sealflow.operators.keyed.Gate;
+import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.keyed.OperatorLogic;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,8 +54,11 @@ public final class AggregateFactories {
     if (sliding != null) {
       return new SlidingFactory(component, sliding, list, getReadColumns(gate, compute));
     }
+    boolean hasSessions = component.timing().hasSessions();
+    // The end of a session can overflow.
     boolean canFail =
-        canEmissionFail(compute, component.rules())
+        hasSessions
+            || canEmissionFail(compute, component.rules())
             || definitions.values().stream()
                 .flatMap(each -> Stream.ofNullable(each.having()))
                 .anyMatch(ExpressionProperties::canFail);
@@ -62,10 +67,21 @@ public final class AggregateFactories {
         List.of(getReadColumns(gate, compute)),
         canFail,
         false,
-        !component.running() && list.isCombinable()
+        !component.running() && !hasSessions && list.isCombinable()
             ? () -> new GroupCombiner(gate, list, rows -> rows)
             : null,
-        context -> new AggregateLogic(definitions, list, context));
+        context -> createLogic(definitions, list, context));
+  }
+
+  private static OperatorLogic createLogic(
+      Versioned<Component.Aggregate> definitions, AggregateList list, OperatorContext context) {
+    Component.Aggregate component = definitions.getCurrent();
+    if (component.timing().hasSessions()) {
+      return new SessionLogic(component, list, context);
+    }
+    return component.running()
+        ? new RunningLogic(definitions, list, context)
+        : new AggregateLogic(definitions, list, context);
   }
 
   public static OperatorFactory createThreshold(

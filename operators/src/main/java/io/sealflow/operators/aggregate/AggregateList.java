@@ -103,6 +103,7 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
 
   static boolean isMergeable(Aggregate aggregate) {
     return aggregate.function() != AggregateFunction.COUNT_DISTINCT
+        && aggregate.function() != AggregateFunction.LAG
         && (aggregate.function() != AggregateFunction.SUM || aggregate.type() != FieldType.FLOAT64);
   }
 

@@ -7,7 +7,6 @@ import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
-import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
@@ -15,23 +14,21 @@ import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The built-in {@code aggregate}. A record whose arguments fail changes no aggregate. */
+/**
+ * An {@code aggregate} that emits when a group closes. A record whose arguments fail changes no
+ * aggregate.
+ */
 final class AggregateLogic implements OperatorLogic {
   private record Definition(GroupProjection projection, HavingFilter having) {}
 
   private final OperatorContext context;
-  private final boolean isRunning;
+
   private final AggregateState aggregates;
   private final PartitionTable table;
   private final Versioned<Definition> definitions;
   private final Versioned<DefinitionInputs> inputs;
-
-  /** An earlier definition may compute further fields, which only its {@code having} reads. */
-  private final int[] outputColumns;
 
   /** In a shared table, a restore may have created slots for the other component alone. */
   private final StateLayout.@Nullable Flag isPresent;
@@ -41,9 +38,9 @@ final class AggregateLogic implements OperatorLogic {
 
   AggregateLogic(
       Versioned<Component.Aggregate> components, AggregateList list, OperatorContext context) {
-    Component.Aggregate component = components.getCurrent();
+
     this.context = context;
-    isRunning = component.running();
+
     SharedTable sharedTable = context.getOptions().sharedTable();
     StateLayout layout =
         sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
@@ -62,8 +59,8 @@ final class AggregateLogic implements OperatorLogic {
     definition = definitions.getCurrent();
     inputs = DefinitionInputs.of(components, list);
     usedInputs = inputs.getCurrent();
-    outputColumns = IntStream.range(0, component.getOutputs().getFirst().schema().size()).toArray();
-    table = context.createTable(layout, isRunning ? null : this::finishPartitions);
+
+    table = context.createTable(layout, this::finishPartitions);
     layout.setMerger(aggregates.createMerger(() -> table));
     if (sharedTable != null) {
       sharedTable.attachOwner(table, this::addRows);
@@ -89,19 +86,7 @@ final class AggregateLogic implements OperatorLogic {
     usedInputs.maskArguments(arguments);
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
-      List<ValueVector> running =
-          aggregates.addRows(table.findOrInsert(keys), arguments, isRunning);
-      if (isRunning) {
-        Failures outputFailures = new Failures(keys.rowCount());
-        Rows output =
-            definition.projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
-        int[] selected = definition.having.selectRows(output, outputFailures);
-        context.emitRows(
-            0,
-            output.project(outputColumns).filter(selected).toBatch(),
-            Rows.of(keys).filter(selected));
-        failures.addSelected(outputFailures, arguments.inputRows());
-      }
+      aggregates.addRows(table.findOrInsert(keys), arguments, false);
     }
     context.reportFailures(0, rows.retainColumns(usedInputs.columns()), failures);
   }

@@ -4,15 +4,11 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.operators.expression.Bitmaps;
-import io.sealflow.operators.expression.ConditionEvaluator;
-import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
-import io.sealflow.operators.expression.TruthVector;
 import io.sealflow.operators.expression.ValueEvaluator;
 import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
@@ -35,16 +31,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the arguments of a component's aggregates and applies them to its accumulators. */
-final class AggregateState {
-  private static final Column NO_ARGUMENT = Column.of(FieldType.INT64, new long[0]);
+final class AggregateState implements RunningAggregates {
 
   private final List<Aggregate> aggregates;
   private final List<ValueEvaluator> declaredValues;
   private final List<Accumulator> accumulators = new ArrayList<>();
   private final Map<Integer, DistinctFilter> distinctFilters = new HashMap<>();
   private final AccumulatorLoops loops;
-  private final Operands<ValueEvaluator> arguments;
-  private final Operands<ConditionEvaluator> filters;
+  private final AggregateArguments arguments;
 
   /**
    * A chunk that is ready to be added.
@@ -55,25 +49,6 @@ final class AggregateState {
    */
   record Arguments(
       Rows rows, int @Nullable [] inputRows, List<Column> values, List<long[]> masks) {}
-
-  /** The distinct arguments or filters, and for each aggregate the index of its own or -1. */
-  private record Operands<T>(List<T> evaluators, int[] indexes) {
-    static <T> Operands<T> compile(
-        List<Aggregate> aggregates,
-        Function<Aggregate, @Nullable Expression> getter,
-        Function<Expression, T> compiler) {
-      List<Expression> distinct = new ArrayList<>();
-      int[] indexes = new int[aggregates.size()];
-      for (int index = 0; index < indexes.length; index++) {
-        Expression operand = getter.apply(aggregates.get(index));
-        if (operand != null && !distinct.contains(operand)) {
-          distinct.add(operand);
-        }
-        indexes[index] = distinct.indexOf(operand);
-      }
-      return new Operands<>(distinct.stream().map(compiler).toList(), indexes);
-    }
-  }
 
   /**
    * Allocates the accumulators.
@@ -102,9 +77,7 @@ final class AggregateState {
       RuleVersion rules) {
     aggregates = list.accumulated();
     declaredValues = list.compileDeclared();
-    ExpressionCompiler compiler = ExpressionCompiler.SCALAR;
-    arguments = Operands.compile(aggregates, Aggregate::argument, compiler::compileValue);
-    filters = Operands.compile(aggregates, Aggregate::filter, compiler::compileCondition);
+    arguments = new AggregateArguments(aggregates);
     for (Aggregate aggregate : aggregates) {
       String text = ExpressionText.format(aggregate);
       if (getDistinctFilter != null && aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
@@ -152,43 +125,14 @@ final class AggregateState {
     return !distinctFilters.isEmpty();
   }
 
-  /** Evaluates a chunk and records its failures in the empty {@code failures}. */
-  Arguments evaluateArguments(Rows rows, Failures failures) {
-    int rowCount = rows.getRowCount();
-    Scope scope = Scope.of(rows);
-    List<ValueVector> values = new ArrayList<>();
-    for (ValueEvaluator argument : arguments.evaluators()) {
-      values.add(argument.evaluate(scope));
-    }
-    List<TruthVector> truths = new ArrayList<>();
-    for (ConditionEvaluator filter : filters.evaluators()) {
-      truths.add(filter.evaluate(scope));
-    }
-    List<Column> columns = new ArrayList<>();
-    List<long[]> masks = new ArrayList<>();
-    for (int index = 0; index < aggregates.size(); index++) {
-      long[] mask = Bitmaps.createFull(rowCount);
-      if (filters.indexes()[index] >= 0) {
-        TruthVector truth = truths.get(filters.indexes()[index]);
-        failures.addAll(truth.failures());
-        mask = truth.trueRows();
-      }
-      Column column = NO_ARGUMENT;
-      if (arguments.indexes()[index] >= 0) {
-        ValueVector value = values.get(arguments.indexes()[index]);
-        failures.addMasked(value.failures(), mask);
-        column = value.column();
-      }
-      columns.add(column);
-      masks.add(Bitmaps.subtract(mask, Bitmaps.fromFlags(column.nulls(), rowCount)));
-    }
-    if (failures.isEmpty()) {
-      return new Arguments(rows, null, columns, masks);
-    }
-    int[] successfulRows = failures.getSuccessfulRows();
-    Arguments rest =
-        evaluateArguments(rows.filter(successfulRows), new Failures(successfulRows.length));
-    return new Arguments(rest.rows(), successfulRows, rest.values(), rest.masks());
+  @Override
+  public Arguments evaluateArguments(Rows rows, Failures failures) {
+    return arguments.evaluateArguments(rows, failures);
+  }
+
+  @Override
+  public List<ValueVector> addRunningRows(Slots slots, Arguments chunk) {
+    return addRows(slots, chunk, true);
   }
 
   /** Adds rows. Returns the running values of the declared aggregates if {@code isRunning}. */
@@ -284,7 +228,10 @@ final class AggregateState {
                 key ->
                     accumulators
                         .get(index)
-                        .retractRows(table.get().find(key), NO_ARGUMENT, Bitmaps.createFull(1))));
+                        .retractRows(
+                            table.get().find(key),
+                            AggregateArguments.NO_ARGUMENT,
+                            Bitmaps.createFull(1))));
     return (target, source, _) -> {
       mergeSlots(target, source);
       for (int index = 0; index < accumulators.size(); index++) {
@@ -384,6 +331,7 @@ final class AggregateState {
                       && !Expressions.isNullable(Objects.requireNonNull(aggregate.argument())));
       case MIN -> ExtremeAccumulator.create(layout, name, aggregate.type(), false);
       case MAX -> ExtremeAccumulator.create(layout, name, aggregate.type(), true);
+      case LAG -> new LagAccumulator(layout, name, aggregate.type());
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };
   }

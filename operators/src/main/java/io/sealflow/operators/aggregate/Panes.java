@@ -2,8 +2,6 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.api.Schema;
-import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.operators.expression.Failures;
@@ -13,8 +11,6 @@ import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ValueRange;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Numbers the panes of a sliding aggregate from the epoch. A window has the number of its first
@@ -25,35 +21,7 @@ record Panes(SlidingWindow sliding, int timeColumn) {
 
   /** Returns {@code signature} with the further field. */
   static Signature extendSignature(Signature signature) {
-    Signature.Input input = signature.inputs().getFirst();
-    Schema schema =
-        new Schema(
-            Stream.concat(
-                    input.schema().fields().stream(),
-                    Stream.of(Field.of(FIELD, FieldType.TIMESTAMP)))
-                .toList());
-    ComponentPath path = signature.paths().getFirst();
-    List<String> gate =
-        Stream.concat(signature.getEffectiveGate().stream(), Stream.of(FIELD)).toList();
-    return new Signature(
-        signature.name(),
-        signature.position(),
-        List.of(new Signature.Input(input.name(), input.stream(), schema)),
-        signature.outputs(),
-        List.of(
-            new ComponentPath(
-                path.from(),
-                path.to(),
-                path.label(),
-                gate,
-                path.preserves(),
-                path.emits(),
-                path.isFinal(),
-                path.commutative())),
-        signature.orderBy(),
-        signature.release(),
-        signature.forceOrder(),
-        signature.replicas());
+    return signature.appendGateField(Field.of(FIELD, FieldType.TIMESTAMP));
   }
 
   /** Returns the one row that names {@code pane} among the windows of a table. */

@@ -116,7 +116,7 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
               createClampedSum(aggregate, ScalarFunction.GREATEST));
       case MIN, MAX ->
           getExtremes(Objects.requireNonNull(aggregate.argument()), aggregate.filter());
-      case AVG, COUNT_DISTINCT -> null;
+      case AVG, COUNT_DISTINCT, LAG -> null;
     };
   }
 

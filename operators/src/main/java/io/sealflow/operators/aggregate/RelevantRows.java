@@ -46,7 +46,9 @@ public final class RelevantRows {
   /** Returns a condition that cannot fail, or null if every row may be relevant. */
   public static @Nullable Expression findCondition(Component.Threshold threshold) {
     Expression when = threshold.when();
-    if (!ExpressionProperties.getUngroupedColumns(when).isEmpty()
+    // Every record postpones the expiry of its group.
+    if (threshold.signature().ttlMillis() > 0
+        || !ExpressionProperties.getUngroupedColumns(when).isEmpty()
         || AggregateFactories.canEvaluationFail(when, threshold.rules())
         || mayCrossAtAnyRow(threshold)) {
       return null;

@@ -24,6 +24,8 @@ import io.sealflow.operators.stateless.FilteredInputOperator;
 import io.sealflow.operators.stateless.LookupOperator;
 import io.sealflow.operators.stateless.MapOperator;
 import io.sealflow.operators.stateless.UnionOperator;
+import io.sealflow.operators.time.ExpiringFirstLogic;
+import io.sealflow.operators.time.ExpiringLogic;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -97,6 +99,20 @@ public final class Operators {
 
   /** As {@link #createFactory(Component, ClassLoader)}, for state with {@code history}. */
   public static OperatorFactory createFactory(
+      Component component, ClassLoader classLoader, StateHistory history) {
+    OperatorFactory factory = createLastingFactory(component, classLoader, history);
+    if (component.signature().ttlMillis() == 0) {
+      return factory;
+    }
+    BuiltInFactory builtIn = (BuiltInFactory) factory;
+    return builtIn.withOrderedLogic(
+        component instanceof Component.Deduplicate || component instanceof Component.Distinct
+            ? ExpiringFirstLogic::new
+            : context -> new ExpiringLogic(context, builtIn.logic()));
+  }
+
+  /** Returns the factory of {@code component} without its {@code ttl}. */
+  private static OperatorFactory createLastingFactory(
       Component component, ClassLoader classLoader, StateHistory history) {
     Signature signature = component.signature();
     Versioned<Component> definitions = history.recordVersions().getDefinitions(component);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public record BuiltInFactory(
     return new BuiltInFactory(signature, readColumns, false, false, null, logic);
   }
 
+  /** Returns this factory with {@code newLogic}, which needs each record in its order. */
+  public BuiltInFactory withOrderedLogic(Function<OperatorContext, OperatorLogic> newLogic) {
+    return new BuiltInFactory(signature, readColumns, canFail, false, null, newLogic);
+  }
+
   @Override
   public List<String> getGateFields() {
     return signature.getEffectiveGate();
@@ -57,6 +63,13 @@ public record BuiltInFactory(
   @Override
   public StatefulOperator createOperator(OperatorOptions options, OperatorOutput output) {
     OperatorContext context = new OperatorContext(signature, options, output);
-    return new KeyedOperator(context, readColumns, logic.apply(context));
+    List<BitSet> columns =
+        IntStream.range(0, readColumns.size()).mapToObj(this::getReadColumns).toList();
+    // A logic may follow event time, and only the placement tells which field that is.
+    String timeField = options.timeField();
+    for (int input = 0; timeField != null && input < columns.size(); input++) {
+      columns.get(input).set(context.getInputSchema(input).requireIndex(timeField));
+    }
+    return new KeyedOperator(context, columns, logic.apply(context));
   }
 }

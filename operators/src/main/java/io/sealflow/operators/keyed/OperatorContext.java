@@ -33,7 +33,8 @@ public final class OperatorContext {
   private final OperatorOptions options;
   private final OperatorOutput output;
   private final ErrorReporter reporter;
-  private final List<RegisteredTable> tables = new ArrayList<>();
+  private final List<RegisteredTable> tables;
+  private final @Nullable OperatorContext parent;
   private final @Nullable HeldOutput heldOutput;
 
   /** The destination of what the current input causes, or null if that is emitted at once. */
@@ -43,12 +44,43 @@ public final class OperatorContext {
   record RegisteredTable(NamedTable named, PartitionCloser.@Nullable Finisher finisher) {}
 
   public OperatorContext(Signature signature, OperatorOptions options, OperatorOutput output) {
+    this(signature, options, output, null);
+  }
+
+  private OperatorContext(
+      Signature signature,
+      OperatorOptions options,
+      OperatorOutput output,
+      @Nullable OperatorContext parent) {
+    this.parent = parent;
+    tables = parent == null ? new ArrayList<>() : parent.tables;
     this.signature = signature;
     this.options = options;
     this.output = output;
     gate = Gate.of(signature);
     reporter = new ErrorReporter(signature.name());
     heldOutput = options.heldInputs().isEmpty() ? null : new HeldOutput(this, output);
+  }
+
+  /**
+   * Returns a context whose inputs and gate end with {@code field}. Its tables are those of this
+   * operator too.
+   */
+  public OperatorContext extendGate(Field field, OperatorOutput newOutput) {
+    return new OperatorContext(signature.appendGateField(field), options, newOutput, this);
+  }
+
+  /** Returns the context with the gate that the component declares. */
+  public OperatorContext getDeclaredContext() {
+    return parent == null ? this : parent;
+  }
+
+  /** Returns the tables that have {@code field} in their key. */
+  public List<PartitionTable> findTables(Field field) {
+    return tables.stream()
+        .map(each -> each.named().table())
+        .filter(table -> table.getFields().contains(field))
+        .toList();
   }
 
   /** Declares that the following rows belong to {@code input}. */

@@ -153,6 +153,22 @@ public final class RowList {
     size = count;
   }
 
+  /** Removes the last row, and keeps the capacity and {@link #estimateBytes}. */
+  public void removeLastRow() {
+    size--;
+    if (strings != null) {
+      Arrays.fill(strings, size * width, (size + 1) * width, null);
+    }
+    if (nulls != null) {
+      Arrays.fill(nulls, size * width, (size + 1) * width, false);
+    }
+  }
+
+  /** Returns a value of a column of strings that is not null. */
+  public String getString(int index, int column) {
+    return getString(index * width + column);
+  }
+
   private void moveRow(int from, int to) {
     if (from != to) {
       System.arraycopy(values, from * width, values, to * width, width);

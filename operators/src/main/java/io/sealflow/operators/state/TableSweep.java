@@ -20,6 +20,11 @@ public final class TableSweep {
     this.table = table;
   }
 
+  /** Continues the current round at {@code fraction} of the slots, which is less than 1. */
+  public void seekTo(double fraction) {
+    position = fraction;
+  }
+
   /**
    * Returns the work of visiting the next {@code share} of the slots, or all if that is 1 or more.
    * It does a few milliseconds of that in each call, and returns true when it is complete.

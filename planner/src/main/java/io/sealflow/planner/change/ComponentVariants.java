@@ -2,6 +2,7 @@ package io.sealflow.planner.change;
 
 import io.sealflow.analyzer.range.ComponentVariant;
 import io.sealflow.analyzer.range.Range;
+import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.LookupTable;
 import io.sealflow.operators.EarlierDefinition;
@@ -90,7 +91,8 @@ final class ComponentVariants {
     return switch (version.getComponent(name)) {
       case Component.Custom _ -> true;
       case Component.Join join -> join.kind() != Component.JoinKind.LATEST;
-      case Component.Aggregate aggregate -> aggregate.sliding() != null;
+      case Component.Aggregate aggregate ->
+          aggregate.sliding() != null || !aggregate.timing().equals(AggregateTiming.NONE);
       default -> false;
     };
   }

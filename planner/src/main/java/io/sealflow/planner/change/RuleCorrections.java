@@ -96,6 +96,7 @@ public final class RuleCorrections {
               var having,
               var running,
               var sliding,
+              _,
               _) ->
           Arrays.asList(signature, by, compute, having, running, sliding);
       default -> component;

@@ -61,6 +61,9 @@ final class StateComparison {
               .formatted(before.getTask(name).gate(), after.getTask(name).gate()));
     } else if (!describeFixedParts(previous).equals(describeFixedParts(next))) {
       conflicts.add("a setting changes on which the contents of its state depend");
+    } else if ((previous.signature().ttlMillis() > 0) != (next.signature().ttlMillis() > 0)) {
+      conflicts.add(
+          "it gains or loses its 'ttl', and its state is stored with the times that expire it");
     } else {
       compareTasks(before.getTask(name), after.getTask(name));
     }
@@ -127,6 +130,7 @@ final class StateComparison {
     compareModes(next.component());
     compareHeldOutput(previous, next);
     compareAggregates(previous.component(), next.component());
+    compareTimedResults(previous.component(), next.component());
     if (previous.component() instanceof Component.Custom && !hasEqualClass()) {
       compareCustomState();
     }
@@ -415,6 +419,30 @@ final class StateComparison {
             defaultToAllRows(RelevantRows.findCondition(threshold)))) {
       addInputChange("its state omits rows that could not affect the previous 'when'");
     }
+  }
+
+  /** A rolling window stores the arguments of its aggregates, and {@code every} whole results. */
+  private void compareTimedResults(Component previous, Component next) {
+    if (next.timing().isRolling() && !listAggregates(previous).equals(listAggregates(next))) {
+      conflicts.add(
+          "its aggregates change, and its windows hold only the values of the earlier ones");
+    }
+    if (next.timing().isPeriodic() && !describeOutput(previous).equals(describeOutput(next))) {
+      conflicts.add(
+          "its output fields change, and it has results that wait for the end of their period");
+    }
+  }
+
+  private static Set<Object> listAggregates(Component component) {
+    return getResults(component).stream()
+        .flatMap(result -> describeAggregates(result).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<Object> describeOutput(Component component) {
+    return component.getOutputs().getFirst().schema().fields().stream()
+        .map(field -> List.of(field.name(), field.type(), field.optional()))
+        .collect(Collectors.toSet());
   }
 
   private static Expression defaultToAllRows(@Nullable Expression condition) {

@@ -1,8 +1,10 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.model.Component;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
+import io.sealflow.model.expression.Expressions;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupAggregates {
   private final List<Aggregate> aggregates;
   private final Accumulator[] accumulators;
+  private final boolean roundsOnce;
 
   private static final class Accumulator {
     long count;
@@ -24,15 +27,38 @@ final class GroupAggregates {
     @Nullable Object value;
 
     @Nullable Set<Object> distinctValues;
+
+    /**
+     * For {@code lag}, the argument of the last record; for a float64 sum, the exact sum of its
+     * finite values.
+     */
+    @Nullable Object auxiliary;
   }
 
   GroupAggregates(List<Aggregate> aggregates) {
+    this(aggregates, false);
+  }
+
+  /** If {@code roundsOnce}, a float64 sum is the exact sum, rounded. */
+  GroupAggregates(List<Aggregate> aggregates, boolean roundsOnce) {
+    this.roundsOnce = roundsOnce;
     this.aggregates = aggregates;
     accumulators = new Accumulator[aggregates.size()];
     Arrays.setAll(accumulators, _ -> new Accumulator());
   }
 
-  /** Returns each aggregate's argument for {@code row}: null if the aggregate ignores the row. */
+  /** Returns the distinct aggregates of {@code component}. */
+  static List<Aggregate> listAggregates(Component.Aggregate component) {
+    return component.compute().stream()
+        .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns each aggregate's argument for {@code row}: null if the aggregate ignores the row, and
+   * for {@code lag} a tuple of one.
+   */
   static Tuple evaluateArguments(List<Aggregate> aggregates, Tuple row) {
     Interpreter interpreter = Interpreter.of(row);
     @Nullable Object[] arguments = new Object[aggregates.size()];
@@ -41,6 +67,9 @@ final class GroupAggregates {
       Expression argument = aggregates.get(index).argument();
       if (filter == null || interpreter.isTrue(filter)) {
         arguments[index] = argument == null ? (Object) 1L : interpreter.evaluateNarrow(argument);
+        if (aggregates.get(index).function() == AggregateFunction.LAG) {
+          arguments[index] = Tuple.of(arguments[index]);
+        }
       }
     }
     return Tuple.of(arguments);
@@ -49,8 +78,16 @@ final class GroupAggregates {
   void addArguments(Tuple arguments) {
     for (int index = 0; index < accumulators.length; index++) {
       Object argument = arguments.get(index);
-      if (argument != null) {
-        addArgument(aggregates.get(index).function(), accumulators[index], argument);
+      Accumulator state = accumulators[index];
+      if (aggregates.get(index).function() == AggregateFunction.LAG) {
+        state.value = state.auxiliary;
+        state.auxiliary = argument instanceof Tuple current ? current.get(0) : state.auxiliary;
+      } else if (argument instanceof Double number
+          && roundsOnce
+          && Expressions.isFloatSum(aggregates.get(index))) {
+        addExactly(state, number);
+      } else if (argument != null) {
+        addArgument(aggregates.get(index).function(), state, argument);
       }
     }
   }
@@ -60,11 +97,27 @@ final class GroupAggregates {
     return new Interpreter(row, this::getValue);
   }
 
+  private static void addExactly(Accumulator state, double number) {
+    state.count++;
+    if (!Double.isFinite(number)
+        || (state.value instanceof Double sum && !Double.isFinite(sum) && !state.hasOverflowed)) {
+      state.value = number + (state.value instanceof Double sum && !state.hasOverflowed ? sum : 0);
+      state.hasOverflowed = false;
+      return;
+    }
+    BigDecimal exact =
+        new BigDecimal(number)
+            .add(state.auxiliary instanceof BigDecimal sum ? sum : BigDecimal.ZERO);
+    state.auxiliary = exact;
+    state.value = exact.doubleValue();
+    state.hasOverflowed = !isFiniteFloat(state.value);
+  }
+
   private static void addArgument(AggregateFunction function, Accumulator state, Object argument) {
     Object previous = state.value;
     state.count++;
     switch (function) {
-      case COUNT -> {}
+      case COUNT, LAG -> {}
       case COUNT_DISTINCT -> {
         if (state.distinctValues == null) {
           state.distinctValues = new HashSet<>();
@@ -108,7 +161,7 @@ final class GroupAggregates {
       case COUNT -> (Object) state.count;
       case COUNT_DISTINCT ->
           (Object) (state.distinctValues == null ? 0L : (long) state.distinctValues.size());
-      case SUM, MIN, MAX -> state.value;
+      case SUM, MIN, MAX, LAG -> state.value;
       case AVG ->
           state.value instanceof BigDecimal total
               ? DecimalNumbers.applyOperator(

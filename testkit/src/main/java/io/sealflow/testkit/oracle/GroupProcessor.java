@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The built-ins {@code aggregate} and {@code threshold}. */
 final class GroupProcessor implements Processor {
@@ -103,7 +104,7 @@ final class GroupProcessor implements Processor {
     }
     group.aggregates.addArguments(arguments);
     if (trigger == Trigger.EVERY_RECORD) {
-      emitAggregate(group);
+      emitter.emitResult(row, () -> computeResult(group, row));
     } else if (trigger == Trigger.CROSSING) {
       Interpreter interpreter = group.aggregates.createInterpreter(row);
       if (interpreter.withWideFunctions().isTrue(condition)) {
@@ -118,15 +119,20 @@ final class GroupProcessor implements Processor {
   @Override
   public void closePartitions() {
     if (trigger == Trigger.CLOSE) {
-      groups.forEach((groupKey, group) -> emitter.runGuarded(groupKey, () -> emitAggregate(group)));
+      groups.forEach(
+          (groupKey, group) ->
+              emitter.runGuarded(
+                  groupKey,
+                  () ->
+                      emitter.emitResult(
+                          group.firstRow, () -> computeResult(group, group.firstRow))));
     }
   }
 
-  private void emitAggregate(Group group) {
-    Tuple values = group.aggregates.createInterpreter(group.firstRow).evaluateFields(fields);
-    Tuple result = group.firstRow.project(key).concatenate(values);
-    if (Interpreter.of(result).isTrue(condition)) {
-      emitter.emit(0, result);
-    }
+  private @Nullable Tuple computeResult(Group group, Tuple row) {
+    Tuple result =
+        row.project(key)
+            .concatenate(group.aggregates.createInterpreter(row).evaluateFields(fields));
+    return Interpreter.of(result).isTrue(condition) ? result : null;
   }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,16 @@ final class Processors {
   private Processors() {}
 
   static Processor createProcessor(
+      ComponentAnalysis placement, ClassLoader classLoader, Emitter emitter) {
+    Function<Emitter, Processor> factory =
+        target -> createPlainProcessor(placement, classLoader, target);
+    return placement.component().findEventTimeKey() == null
+        ? factory.apply(emitter)
+        : new EventTimeProcessors(placement.component(), placement.orderBy().getFirst().field())
+            .createProcessor(factory, emitter);
+  }
+
+  private static Processor createPlainProcessor(
       ComponentAnalysis placement, ClassLoader classLoader, Emitter emitter) {
     Component component = placement.component();
     Schema schema = component.getInputs().getFirst().schema();

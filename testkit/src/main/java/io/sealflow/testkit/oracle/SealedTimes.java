@@ -140,6 +140,13 @@ public final class SealedTimes {
           SlidingWindow.END_FIELD,
           start.appendShift(sliding.sizeMillis()));
     }
+    if (component.timing().hasSessions()) {
+      TimeMapping time =
+          input.getOrDefault(
+              component.signature().orderBy().getFirst().field(), TimeMapping.IDENTITY);
+      return Map.of(
+          SlidingWindow.END_FIELD, time.appendShift(component.timing().sessionGapMillis()));
+    }
     if (component.interval() != null && path.from().equals("right")) {
       // An interval join is sealed by the times of its left input.
       return Map.of();

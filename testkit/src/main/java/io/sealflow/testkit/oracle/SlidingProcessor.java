@@ -4,7 +4,6 @@ import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.model.expression.Expressions;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,11 +29,7 @@ final class SlidingProcessor implements Processor {
     this.emitter = emitter;
     sliding = Objects.requireNonNull(component.sliding());
     schema = component.getInputs().getFirst().schema();
-    aggregates =
-        component.compute().stream()
-            .flatMap(named -> Expressions.getAggregates(named.expression()).stream())
-            .distinct()
-            .toList();
+    aggregates = GroupAggregates.listAggregates(component);
   }
 
   @Override

@@ -28,6 +28,10 @@ final class Times {
         + convertToInstant(time).get(ChronoField.MICRO_OF_SECOND) % 1000;
   }
 
+  static Object createFromInstant(Instant time) {
+    return time.get(ChronoField.MICRO_OF_SECOND) % 1000 == 0 ? (Object) time.toEpochMilli() : time;
+  }
+
   static Object createFromMicros(long micros) {
     return micros % 1000 == 0
         ? (Object) (micros / 1000)

@@ -110,6 +110,20 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void eventTimeComponentsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateEventTimeChain(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void rescaledEventTimeComponentsMatchOracle(long seed) throws IOException {
+    Random random = new Random(new Random(seed).nextLong());
+    checkRescaling(RandomPipelines.generateEventTimeChain(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void speculativeThresholdsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(
@@ -149,6 +163,10 @@ class PlannedExecutionTest {
         seed % 3 == 0
             ? RandomPipelines.generateThreshold(random, RandomThresholds::generateDefinition)
             : RandomPipelines.generateText(random, random.nextInt(2, 9));
+    checkRescaling(text, random);
+  }
+
+  private static void checkRescaling(String text, Random random) throws IOException {
     Analysis analysis = Analyzer.analyze(PipelineLoader.loadText(text));
     var settings =
         new LocalPipeline.Settings(random.nextLong(), 2, 1L << random.nextInt(10, 22), 0.02);

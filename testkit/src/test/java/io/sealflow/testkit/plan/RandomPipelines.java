@@ -160,6 +160,33 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /** Returns a pipeline with a chain of components behind one that follows event time. */
+  static String generateEventTimeChain(Random random) {
+    RandomPipelines pipelines;
+    do {
+      pipelines = new RandomPipelines(random);
+      pipelines.addSources();
+      pipelines.generate(random.nextInt(2));
+    } while (!pipelines.tryAdd("timed", pipelines.createEventTimeComponent()));
+    pipelines.tryAdd(
+        "ends",
+        "type: map, input: timed, add: {id: 0, ts: window_end, w100: \"window(window_end, '100ms')\"}");
+    pipelines.addChain(
+        pipelines.text.indexOf("  ends:") < 0 ? "timed" : "ends", "d", random.nextInt(3));
+    return pipelines.generate(0);
+  }
+
+  private String createEventTimeComponent() {
+    StreamAnalysis input = chooseStream();
+    StreamAnalysis other = chooseStream();
+    List<String> gate = chooseGate(input, other);
+    if (random.nextInt(3) > 0) {
+      gate.removeIf(name -> name.startsWith("w"));
+    }
+    return new RandomEventTimeComponents(random, input.name(), gate, chooseTime(input))
+        .createDefinition(other.name());
+  }
+
   private boolean tryAddPrefixRelease() {
     String definition =
         random.nextInt(4) == 0
@@ -189,14 +216,18 @@ final class RandomPipelines {
   }
 
   private void addChain(String firstComponent, int componentCount) {
+    addChain(firstComponent, "c", componentCount);
+  }
+
+  private void addChain(String firstComponent, String namePrefix, int componentCount) {
     for (int count = 0; count < componentCount; ) {
-      String previous = count == 0 ? firstComponent : "c" + (count - 1);
+      String previous = count == 0 ? firstComponent : namePrefix + (count - 1);
       StreamAnalysis input =
           streams.stream()
               .filter(stream -> previous.equals(stream.component()))
               .findFirst()
               .orElseThrow();
-      count += tryAdd("c" + count, createComponent(input, chooseStream())) ? 1 : 0;
+      count += tryAdd(namePrefix + count, createComponent(input, chooseStream())) ? 1 : 0;
     }
   }
 

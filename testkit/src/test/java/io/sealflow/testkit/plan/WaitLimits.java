@@ -77,7 +77,9 @@ final class WaitLimits {
         || placement.paths().stream().anyMatch(ComponentPath::isFinal)) {
       fields.addAll(placement.gate());
     }
-    return fields.stream().mapToLong(field -> getMaxDistance(placement, field)).sum();
+    return fields.stream().mapToLong(field -> getMaxDistance(placement, field)).sum()
+        + component.timing().everyMillis()
+        + component.timing().sessionGapMillis();
   }
 
   /** Returns how much later than a record an awaited one with equal {@code field} can be. */
