@@ -102,7 +102,12 @@ public final class Credential {
 
   /** Returns the identity that the other end of {@code session} has proved. */
   public static Principal getPrincipal(SSLSession session) throws SSLPeerUnverifiedException {
-    return parseSubject((X509Certificate) session.getPeerCertificates()[0]);
+    if (session.getValue(Principal.class.getName()) instanceof Principal known) {
+      return known;
+    }
+    Principal principal = parseSubject((X509Certificate) session.getPeerCertificates()[0]);
+    session.putValue(Principal.class.getName(), principal);
+    return principal;
   }
 
   /**

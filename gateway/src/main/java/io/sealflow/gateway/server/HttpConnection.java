@@ -1,5 +1,6 @@
 package io.sealflow.gateway.server;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Passes the input of one connection from its I/O thread to the thread that serves it. The socket
- * is read only on that thread's demand, so the queue between them stays short.
+ * is not read while the queue between them is full.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -34,6 +35,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(75);
 
+  /** Bounds the queue while the handler waits, as for the memory of a large body. */
+  private static final int MAX_QUEUED_BYTES = 64 << 10;
+
+  /** Once the handler has taken this much of a body, decryption may run as far ahead of it. */
+  private static final int UPLOAD_WINDOW_BYTES = 512 << 10;
+
+  /** Added to the size of each queued object, so that empty ones count too. */
+  private static final int OBJECT_BYTES = 256;
+
   record BodyPart(byte[] bytes, boolean isLast) {}
 
   final Channel channel;
@@ -42,6 +52,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Holds an {@link HttpRequest} and its {@link BodyPart}s, and at the end an IOException. */
   private final BlockingQueue<Object> input = new LinkedBlockingQueue<>();
+
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** The bytes that the handler has taken of the present request. */
+  private volatile long takenBytes;
 
   /** When the connection was accepted, or its last response was started. */
   long lastWriteNanos = System.nanoTime();
@@ -60,11 +75,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest) {
-      input.add(message);
+      addInput(message);
     } else if (message.decoderResult().isFailure()) {
       input.add(new IOException(message.decoderResult().cause()));
     } else if (message instanceof HttpContent part) {
-      input.add(
+      addInput(
           new BodyPart(ByteBufUtil.getBytes(part.content()), part instanceof LastHttpContent));
     }
   }
@@ -81,7 +96,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Returns the next input. Closes the connection if that fails, or takes beyond the deadline. */
   <T> T takeInput(Class<T> type, long deadlineNanos) throws IOException {
-    requestInput();
     Object next;
     try {
       long remainingNanos = deadlineNanos - System.nanoTime();
@@ -91,6 +105,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       next = new InterruptedIOException();
     }
     if (type.isInstance(next)) {
+      long sizeBytes = getSize(next);
+      takenBytes = next instanceof HttpRequest ? 0 : takenBytes + sizeBytes;
+      long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
+      // Every pause is followed by this condition, at the latest when the queue is empty.
+      if (remainingBytes <= MAX_QUEUED_BYTES / 2 && remainingBytes + sizeBytes > MAX_QUEUED_BYTES / 2) {
+        channel.eventLoop().execute(this::updateReading);
+      }
       return type.cast(next);
     }
     IOException failure =
@@ -102,11 +123,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     throw failure;
   }
 
-  /** Only an outstanding read notices that the client has closed the connection. */
-  void requestInput() {
-    if (input.isEmpty()) {
-      channel.read();
+  private void addInput(Object next) {
+    queuedBytes.addAndGet(getSize(next));
+    input.add(next);
+    updateReading();
+  }
+
+  /** Runs on the I/O thread. */
+  private void updateReading() {
+    int maxBytes = takenBytes < UPLOAD_WINDOW_BYTES ? MAX_QUEUED_BYTES : UPLOAD_WINDOW_BYTES;
+    channel.config().setAutoRead(queuedBytes.get() < maxBytes);
+  }
+
+  private static long getSize(Object queued) {
+    if (queued instanceof BodyPart part) {
+      return OBJECT_BYTES + part.bytes.length;
     }
+    HttpRequest request = (HttpRequest) queued;
+    long sizeBytes = OBJECT_BYTES + request.uri().length();
+    for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      var header = headers.next();
+      sizeBytes += OBJECT_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return sizeBytes;
   }
 
   private void serveRequests() {

@@ -1,5 +1,8 @@
 package io.sealflow.gateway.server;
 
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
@@ -31,6 +34,9 @@ public final class HttpExchange {
   public static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int WRITE_BYTES = 256 << 10;
+
+  /** The channel's high water mark bounds the unsent responses of up to this size. */
+  private static final int UNAWAITED_BYTES = 16 << 10;
 
   private final HttpConnection connection;
   private final HttpRequest request;
@@ -102,7 +108,6 @@ public final class HttpExchange {
     BodyPart part = connection.takeInput(BodyPart.class, deadlineNanos);
     recordProgress();
     hasBodyEnded = part.isLast();
-    connection.requestInput();
     return part.bytes();
   }
 
@@ -128,6 +133,18 @@ public final class HttpExchange {
     setResponseHeader("Connection", keepsConnection() ? "keep-alive" : "close");
     connection.lastWriteNanos = System.nanoTime();
     restartDeadline();
+    if (body.length <= UNAWAITED_BYTES && keepsConnection() && connection.channel.isWritable()) {
+      // One task, one TLS record, and no second wake-up of this thread.
+      var _ =
+          connection.channel.writeAndFlush(
+              new DefaultFullHttpResponse(
+                  response.protocolVersion(),
+                  response.status(),
+                  Unpooled.wrappedBuffer(body),
+                  response.headers(),
+                  EmptyHttpHeaders.INSTANCE)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      return;
+    }
     var _ = connection.channel.write(response);
     int offset = 0;
     for (; body.length - offset > WRITE_BYTES; offset += WRITE_BYTES) {

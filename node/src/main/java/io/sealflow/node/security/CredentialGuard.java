@@ -35,6 +35,14 @@ public final class CredentialGuard {
   private static final Duration EXPIRY_CHECK_PERIOD = Duration.ofSeconds(5);
   private static final String EXPIRY_METRIC = "sealflow_credential_expiry_timestamp_seconds";
 
+  /** Kept in a TLS session, because a check parses names and may verify signatures. */
+  private record Acceptance(Revocations revocations, long expiryMillis) {
+    @SuppressWarnings("ReferenceEquality")
+    boolean isValid(Revocations current) {
+      return revocations == current && System.currentTimeMillis() < expiryMillis;
+    }
+  }
+
   private final Credential credential;
   private final Path file;
   private volatile Revocations revocations;
@@ -82,9 +90,18 @@ public final class CredentialGuard {
 
   /** Returns why the peer of {@code session} is refused, or null. For any thread. */
   public @Nullable String findRefusal(SSLSession session) {
+    Revocations current = revocations;
+    if (session.getValue(Acceptance.class.getName()) instanceof Acceptance known && known.isValid(current)) {
+      return null;
+    }
     try {
-      return CredentialPolicy.of(credential, revocations)
-          .findRefusal(Credential.getPeerChain(session));
+      List<X509Certificate> chain = Credential.getPeerChain(session);
+      String refusal = CredentialPolicy.of(credential, current).findRefusal(chain);
+      if (refusal == null) {
+        session.putValue(
+            Acceptance.class.getName(), new Acceptance(current, chain.getFirst().getNotAfter().toInstant().toEpochMilli()));
+      }
+      return refusal;
     } catch (SSLPeerUnverifiedException exception) {
       return "the request has no credential";
     }
