@@ -4,8 +4,10 @@ from sealflow.client import Client
 from sealflow.consumer import Consumer
 from sealflow.errors import SealflowError, UnavailableError
 from sealflow.producer import Producer, RejectedRecordsError, Rejection, SendResult
+from sealflow.table import Answer, Table
 
 __all__ = [
+    "Answer",
     "Client",
     "Consumer",
     "Producer",
@@ -13,5 +15,6 @@ __all__ = [
     "Rejection",
     "SealflowError",
     "SendResult",
+    "Table",
     "UnavailableError",
 ]

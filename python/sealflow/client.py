@@ -8,6 +8,7 @@ from typing import Self
 from sealflow.consumer import Consumer
 from sealflow.encoding import create_path
 from sealflow.producer import Producer
+from sealflow.table import Table
 from sealflow.transport import Transport
 
 
@@ -45,6 +46,10 @@ class Client:
     def open_consumer(self, sink: str, *, cursor: str | None = None, subscription: str | None = None) -> Consumer:
         """Starts after cursor, else after the last commit of subscription, which is created if absent, else at the oldest record."""
         return Consumer(self._transport, sink, cursor, subscription)
+
+    def open_table(self, sink: str, *, cursor: str | None = None) -> Table:
+        """Returns the table of a sink with a key. No answer is older than cursor, which is that of a table or a consumer."""
+        return Table(self._transport, sink, cursor)
 
     def delete_subscription(self, sink: str, subscription: str) -> None:
         self._transport.send_request("DELETE", create_path("sinks", sink, "subscriptions", subscription))

@@ -1,6 +1,5 @@
 package io.sealflow.gateway.server;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,8 +79,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (message.decoderResult().isFailure()) {
       input.add(new IOException(message.decoderResult().cause()));
     } else if (message instanceof HttpContent part) {
-      addInput(
-          new BodyPart(ByteBufUtil.getBytes(part.content()), part instanceof LastHttpContent));
+      addInput(new BodyPart(ByteBufUtil.getBytes(part.content()), part instanceof LastHttpContent));
     }
   }
 
@@ -109,7 +108,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       takenBytes = next instanceof HttpRequest ? 0 : takenBytes + sizeBytes;
       long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
       // Every pause is followed by this condition, at the latest when the queue is empty.
-      if (remainingBytes <= MAX_QUEUED_BYTES / 2 && remainingBytes + sizeBytes > MAX_QUEUED_BYTES / 2) {
+      if (remainingBytes <= MAX_QUEUED_BYTES / 2
+          && remainingBytes + sizeBytes > MAX_QUEUED_BYTES / 2) {
         channel.eventLoop().execute(this::updateReading);
       }
       return type.cast(next);

@@ -1,16 +1,16 @@
 package io.sealflow.gateway.server;
 
-import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -136,13 +136,16 @@ public final class HttpExchange {
     if (body.length <= UNAWAITED_BYTES && keepsConnection() && connection.channel.isWritable()) {
       // One task, one TLS record, and no second wake-up of this thread.
       var _ =
-          connection.channel.writeAndFlush(
-              new DefaultFullHttpResponse(
-                  response.protocolVersion(),
-                  response.status(),
-                  Unpooled.wrappedBuffer(body),
-                  response.headers(),
-                  EmptyHttpHeaders.INSTANCE)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+          connection
+              .channel
+              .writeAndFlush(
+                  new DefaultFullHttpResponse(
+                      response.protocolVersion(),
+                      response.status(),
+                      Unpooled.wrappedBuffer(body),
+                      response.headers(),
+                      EmptyHttpHeaders.INSTANCE))
+              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
       return;
     }
     var _ = connection.channel.write(response);

@@ -91,7 +91,8 @@ public final class CredentialGuard {
   /** Returns why the peer of {@code session} is refused, or null. For any thread. */
   public @Nullable String findRefusal(SSLSession session) {
     Revocations current = revocations;
-    if (session.getValue(Acceptance.class.getName()) instanceof Acceptance known && known.isValid(current)) {
+    if (session.getValue(Acceptance.class.getName()) instanceof Acceptance known
+        && known.isValid(current)) {
       return null;
     }
     try {
@@ -99,7 +100,8 @@ public final class CredentialGuard {
       String refusal = CredentialPolicy.of(credential, current).findRefusal(chain);
       if (refusal == null) {
         session.putValue(
-            Acceptance.class.getName(), new Acceptance(current, chain.getFirst().getNotAfter().toInstant().toEpochMilli()));
+            Acceptance.class.getName(),
+            new Acceptance(current, chain.getFirst().getNotAfter().toInstant().toEpochMilli()));
       }
       return refusal;
     } catch (SSLPeerUnverifiedException exception) {

@@ -1,0 +1,66 @@
+from datetime import UTC, datetime, timedelta
+
+from cluster import ClusterTestCase
+
+import sealflow
+
+START = datetime(2026, 1, 1, 10, tzinfo=UTC)
+HOUR = timedelta(hours=1)
+
+
+class LookupsTest(ClusterTestCase):
+    PIPELINE = """
+pipeline: python
+sources:
+  payments:
+    fields: {merchant: string, time: timestamp, amount: int64}
+    derived: {hour: "window(time, '1h')"}
+    seal: [hour]
+    producers: 1
+    session_timeout: never
+components:
+  totals: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
+  hourly: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
+sinks:
+  - payments
+  - {stream: totals, key: [merchant]}
+  - {stream: hourly, key: [merchant, hour]}
+"""
+
+    def test_answers_follow_seals_and_never_go_back(self):
+        proxy = self.start_proxy(self.urls[0])
+        client = self.connect([proxy.url, self.urls[1]])
+        producer, totals = client.open_producer("payments", "0"), client.open_table("totals")
+        merchant = "Müller/Söhne?"
+        for index in range(2):
+            hour = START + index * HOUR
+            producer.send([{"merchant": merchant, "time": hour, "amount": 5 + index}])
+            producer.seal(hour + HOUR)
+            answer = totals.get(merchant, complete_before=hour + HOUR)
+            self.assertEqual(answer.record["total"], 5 + index)
+            self.assertGreaterEqual(answer.complete_before, hour + HOUR)
+
+        proxy.is_failing = True
+        self.assertEqual(totals.get(merchant).record["total"], 6)
+        answers = client.open_table("totals", cursor=totals.cursor).get_many([*map(str, range(10_000)), merchant])
+        self.assertEqual([answer.record and answer.record["total"] for answer in answers], [None] * 10_000 + [6])
+        self.assertEqual(client.open_table("hourly").get((merchant, START), complete_before=START + HOUR).record["total"], 5)
+        with self.assertRaises(sealflow.UnavailableError):
+            self.connect(timeout_seconds=1).open_table("totals").get(merchant, complete_before=START + 9 * HOUR)
+
+    def test_limited_credential_looks_up_only_its_sink(self):
+        credential_file = self.directory / "authorization.pem"
+        self.run_command("credentials", "--role=consumer", "--sink=totals", f"--output={credential_file}")
+        client = self.connect(credential_file=credential_file)
+
+        self.assertIsNone(client.open_table("totals").get("absent").record)
+        with self.assert_error_code("PERMISSION_DENIED"):
+            client.open_table("hourly").get(("absent", START))
+
+    def test_refusals_name_their_cause(self):
+        with self.assert_error_code("NO_KEY"):
+            self.connect().open_table("payments").get("any")
+        with self.assert_error_code("INVALID_KEY"):
+            self.connect().open_table("hourly").get("one value")
+        with self.assert_error_code("INVALID_CURSOR"):
+            self.connect().open_table("totals", cursor="damaged").get("any")
