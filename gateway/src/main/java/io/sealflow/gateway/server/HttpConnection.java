@@ -137,13 +137,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static long getSize(Object queued) {
     if (queued instanceof BodyPart part) {
-      return OBJECT_BYTES + part.bytes.length;
+      return (long) OBJECT_BYTES + part.bytes.length;
     }
     HttpRequest request = (HttpRequest) queued;
-    long sizeBytes = OBJECT_BYTES + request.uri().length();
+    long sizeBytes = (long) OBJECT_BYTES + request.uri().length();
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
-      sizeBytes += OBJECT_BYTES + header.getKey().length() + header.getValue().length();
+      sizeBytes += (long) OBJECT_BYTES + header.getKey().length() + header.getValue().length();
     }
     return sizeBytes;
   }

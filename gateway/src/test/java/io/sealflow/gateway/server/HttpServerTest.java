@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,6 +21,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +125,34 @@ class HttpServerTest {
       sendText(server, "GET / HTTP/1.1\r\n\r\n").close();
 
       assertThat(disconnection).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void stopsReadingFromAClientThatReadsNoResponseAndThenResumes() throws Exception {
+    String body = "x".repeat(8 << 10);
+    String request = "POST / HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    int requestCount = 16_000;
+    try (HttpServer server = startServer(HttpServerTest::echoBody);
+        Socket socket = sendText(server, "")) {
+      FutureTask<Void> upload =
+          new FutureTask<>(
+              () -> {
+                for (int index = 0; index < requestCount; index++) {
+                  socket.getOutputStream().write(request.getBytes(UTF_8));
+                }
+                socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                return null;
+              });
+      Thread.startVirtualThread(upload);
+
+      assertThat(upload)
+          .failsWithin(Duration.ofSeconds(3))
+          .withThrowableOfType(TimeoutException.class);
+
+      assertThat(socket.getInputStream().transferTo(OutputStream.nullOutputStream()))
+          .isGreaterThan((long) requestCount * request.length());
+      assertThat(upload).succeedsWithin(TIMEOUT);
     }
   }
 
