@@ -297,7 +297,18 @@ final class SimulatedControlPlane {
     } else if (roles.contains(NodeRole.WORKER)) {
       startWorker(nodeId, agent, loop);
     } else if (scriptedProgress != null) {
-      agent.setProgressProvider(() -> scriptedProgress.apply(nodeId));
+      agent.setProgressProvider(
+          new ProducerProgress.Provider() {
+            @Override
+            public List<ProducerProgress> getProducerProgress() {
+              return scriptedProgress.apply(nodeId);
+            }
+
+            @Override
+            public void addMarkListener(Runnable listener) {
+              context.loop().scheduleRepeating(Duration.ofMillis(50), listener);
+            }
+          });
     } else {
       FileJournal journal = FileJournal.open(context.loop(), context.disk(), JournalSettings.SMALL);
       IngestRole ingest =

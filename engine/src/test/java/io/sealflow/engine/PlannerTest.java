@@ -69,6 +69,33 @@ class PlannerTest {
   }
 
   @Test
+  void onlyStagesThatAFineSealReleasesAndThoseThatTheyAwaitArePrompt() {
+    String text =
+        """
+        pipeline: prompt
+        sources:
+          events:
+            fields: {id: int64, key: int64, time: timestamp}
+            derived: {second: "window(time, '1s')", hour: "window(time, '1h')"}
+            seal: [%s]
+        components:
+          unique: {type: distinct, input: events, by: [id, key, time, hour]}
+          running:
+            {type: aggregate, input: unique, by: [key, hour], order_by: [time], release: prefix,
+             emit: running, compute: {n: count(*)}}
+          totals: {type: aggregate, input: events, by: [hour], compute: {n: count(*)}}
+        sinks: [running, totals]
+        """;
+    Topology fine = planText(text.formatted("time"));
+
+    assertThat(fine.stages().stream().filter(Stage::isPrompt))
+        .flatMap(Stage::components)
+        .containsExactlyInAnyOrder("unique", "running");
+    assertThat(fine.sources().getFirst().seal().majorPeriodMillis()).isEqualTo(3_600_000);
+    assertThat(planText(text.formatted("second")).hasMinorSteps()).isFalse();
+  }
+
+  @Test
   void pivaraFusesByKeyAndReusesOrder() {
     Topology topology = planPivara("planned");
 
@@ -164,6 +191,12 @@ class PlannerTest {
     PlannerOptions options =
         PlannerOptions.parse(Map.of("shards", "4", "coordination", coordination));
     return Planner.createPlan(PIVARA, catalog, options).topology();
+  }
+
+  private static Topology planText(String text) {
+    return new PipelineCompiler()
+        .compile(Bundles.create(text, Map.of("shards", "2")))
+        .getTopology();
   }
 
   private static BitSet getDecodedColumns(CompiledPipeline pipeline) {

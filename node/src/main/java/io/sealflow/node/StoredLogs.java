@@ -11,6 +11,7 @@ import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,5 +101,10 @@ final class StoredLogs implements CommittedLogs {
       }
     }
     return null;
+  }
+
+  @Override
+  public void addCommitListener(Consumer<LogId> listener) {
+    Arrays.stream(roles).forEach(role -> role.addCommitListener(listener));
   }
 }

@@ -297,7 +297,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   /** Does a bounded amount of work; returns whether there may be more. */
   private boolean runQuantum() {
-    task.setWeight(state instanceof Restoring ? RESTORE_WEIGHT : 1);
+    task.setWeight(state instanceof Restoring ? RESTORE_WEIGHT : context.getWeight());
     return switch (state) {
       case Inheriting inheriting -> inheritState(inheriting.predecessors());
       case Restoring restoring -> restoreSlice(restoring.restoration());

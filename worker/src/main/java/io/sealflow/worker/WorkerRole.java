@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public long getCommittedOffset(LogId log) {
     return resources.computedLogs().getCommittedOffset(log);
+  }
+
+  @Override
+  public void addCommitListener(Consumer<LogId> listener) {
+    resources.computedLogs().addCommitListener(listener);
   }
 
   @Override

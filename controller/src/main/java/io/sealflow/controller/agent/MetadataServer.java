@@ -56,7 +56,9 @@ final class MetadataServer {
     this.loop = loop;
     this.follower = follower;
     metadata = follower.getMetadata();
-    pushThrottle = new Throttle(loop, PUSH_INTERVAL, this::pushUpdates);
+    pushThrottle =
+        new Throttle(
+            loop, ControlIntervals.createInterval(metadata, PUSH_INTERVAL), this::pushUpdates);
     metadata.addListener(this::handleChange);
     network.setHandler(Follow.class, this::handleFollow);
     network.setHandler(Probe.class, (peer, _) -> peer.send(follower.getLeaderStatus()));

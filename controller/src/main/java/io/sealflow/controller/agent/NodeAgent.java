@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * metadata, sends the node's reports, and relays both for its children in the {@link RelayTree}.
  */
 public final class NodeAgent {
-  private static final Duration PROGRESS_PERIOD = Duration.ofMillis(50);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(50);
   private static final Duration SHARD_PERIOD = Duration.ofSeconds(1);
   private static final Duration SEND_INTERVAL = Duration.ofMillis(40);
   private static final int MAX_HOP_COUNT = 8;
@@ -110,7 +110,11 @@ public final class NodeAgent {
     server = new MetadataServer(loop, network, follower);
     progressReporter = new ProgressReporter(loop, follower.getMetadata(), List::of);
     shardReporter = new ShardReporter(loop, List::of);
-    sendThrottle = new Throttle(loop, SEND_INTERVAL, this::sendQueuedReports);
+    sendThrottle =
+        new Throttle(
+            loop,
+            ControlIntervals.createInterval(getMetadata(), SEND_INTERVAL),
+            this::sendQueuedReports);
     follower.setPathListener(() -> loop.execute(this::handlePathChange));
     network.setHandler(ReportBatch.class, (_, batch) -> relayReports(batch));
     network.setHandler(ResendMarks.class, (_, resend) -> progressReporter.resetLog(resend.log()));
@@ -168,10 +172,12 @@ public final class NodeAgent {
   /** Reports the producer logs of the node's ingest role. Called at most once. */
   public void setProgressProvider(ProducerProgress.Provider provider) {
     progressReporter = new ProgressReporter(context.loop(), getMetadata(), provider);
-    context
-        .loop()
-        .scheduleRepeating(
-            PROGRESS_PERIOD, () -> sendChanges(progressReporter.createReports(false), List.of()));
+    Throttle throttle =
+        new Throttle(
+            context.loop(),
+            ControlIntervals.createInterval(getMetadata(), PROGRESS_INTERVAL),
+            () -> sendChanges(progressReporter.createReports(false), List.of()));
+    provider.addMarkListener(throttle::requestRun);
   }
 
   /** Sets the source of the ingest role's load since its previous call. */

@@ -2,19 +2,24 @@ package io.sealflow.controller.agent;
 
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Runs a task on request: at once when idle, and otherwise at most once in each interval. */
 public final class Throttle {
   private final EventLoop loop;
-  private final long intervalNanos;
+  private final LongSupplier intervalNanos;
   private final Runnable task;
   private long nextRunNanos;
   private boolean isScheduled;
 
   public Throttle(EventLoop loop, Duration interval, Runnable task) {
+    this(loop, interval::toNanos, task);
+  }
+
+  public Throttle(EventLoop loop, LongSupplier intervalNanos, Runnable task) {
     this.loop = loop;
     this.task = task;
-    intervalNanos = interval.toNanos();
+    this.intervalNanos = intervalNanos;
     nextRunNanos = loop.getMonotonicNanos();
   }
 
@@ -33,12 +38,12 @@ public final class Throttle {
 
   /** Called by a task that found nothing to do, to allow the next run after a fifth of the time. */
   public void shortenInterval() {
-    nextRunNanos = loop.getMonotonicNanos() + intervalNanos / 5;
+    nextRunNanos = loop.getMonotonicNanos() + intervalNanos.getAsLong() / 5;
   }
 
   private void runTask() {
     isScheduled = false;
-    nextRunNanos = loop.getMonotonicNanos() + intervalNanos;
+    nextRunNanos = loop.getMonotonicNanos() + intervalNanos.getAsLong();
     task.run();
   }
 }

@@ -212,8 +212,15 @@ public final class BarrierCoordinator {
                 isWithinTimeout || shardReports.hasAdvancingRebuild(placement, sinceNanos));
   }
 
-  /** A pause that begins just after a step delays the output of the next step the least. */
+  /**
+   * A pause that begins just after a step delays the output of the next step the least. It must not
+   * follow a minor step, which some stages have skipped.
+   */
   private boolean shouldAwaitStep() {
+    if (metadata.getVersions().getActive().sources().stream()
+        .anyMatch(source -> metadata.getClosure(source).awaitsMajorStep())) {
+      return true;
+    }
     if (readiness == null) {
       readiness = new Readiness(metadata.getLastStep(), getElapsed());
     }

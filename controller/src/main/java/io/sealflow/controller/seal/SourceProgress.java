@@ -247,21 +247,32 @@ final class SourceProgress {
 
   /**
    * Returns the advance that closes {@code region}, or null if all of it is closed. Its positions
-   * lie behind the covering mark of each member and at the end of each removed producer's log.
+   * lie behind the covering mark of each member and at the end of each removed producer's log. A
+   * major advance also repeats the minor ones before it.
    */
-  SealStep.@Nullable SourceAdvance createAdvance(SealMap region, ClusterMetadata metadata) {
+  SealStep.@Nullable SourceAdvance createAdvance(
+      SealMap region, ClusterMetadata metadata, boolean isMinor) {
     SourceClosure closure = metadata.getClosure(index);
-    if (closure.region().covers(region)) {
+    boolean isRepeating = closure.awaitsMajorStep() && !isMinor;
+    boolean isClosed = closure.region().covers(region);
+    if (isClosed && !isRepeating) {
       return null;
     }
-    SealMap newRegion = region.omitKnown(closure.region());
+    SealMap newRegion = isClosed ? SealMap.EMPTY : region.omitKnown(closure.region());
     List<LogPosition> positions = new ArrayList<>();
     for (ProducerEntry producer : producers) {
       producer.history.dropMarks(closure.region().getMinTime());
-      long offset = Math.max(producer.findCoveringOffset(newRegion), producer.record.endOffset());
-      if (offset > closure.getOffset(producer.record.index())) {
-        positions.add(new LogPosition(producer.record.getLog(), offset));
+      long closedOffset = closure.getOffset(producer.record.index());
+      long offset =
+          isClosed
+              ? 0
+              : Math.max(producer.findCoveringOffset(newRegion), producer.record.endOffset());
+      if (offset > closedOffset || (isRepeating && closedOffset > 0)) {
+        positions.add(new LogPosition(producer.record.getLog(), Math.max(offset, closedOffset)));
       }
+    }
+    if (isRepeating) {
+      newRegion = newRegion.union(SealMap.ofAllKeys(closure.region().getMinTime()));
     }
     return new SealStep.SourceAdvance(
         index, newRegion, metadata.getProducerSet(index).membershipVersion(), positions);

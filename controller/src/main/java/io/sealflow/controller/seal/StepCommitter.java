@@ -25,14 +25,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Commits a seal step for all sources whenever more is closable, at most about 10 times a second. A
- * step that releases no output only lets workers free their rows, so it can wait longer. The steps
- * of a backlog follow each other without a pause.
+ * Commits a seal step for all sources whenever more is closable and {@link StepSchedule} allows it.
+ * The steps of a backlog follow each other without a pause.
  */
 public final class StepCommitter {
-  // Slightly less than two periods of the ingest nodes' reports, so that a report seldom waits.
-  private static final Duration STEP_INTERVAL = Duration.ofMillis(95);
-  private static final Duration PROGRESS_STEP_INTERVAL = Duration.ofMillis(390);
   private static final Duration CLOCK_PERIOD = Duration.ofMillis(250);
   private static final long BYTES_PER_DOUBLING = 16 << 20;
   private static final int MAX_DOUBLING_COUNT = 10;
@@ -45,6 +41,7 @@ public final class StepCommitter {
   private final LeaderContext context;
   private final SealProgress progress;
   private final ProducerMembership membership;
+  private final StepSchedule schedule;
   private final Throttle throttle;
   private boolean isCommitting;
   private boolean isDeferred;
@@ -61,7 +58,8 @@ public final class StepCommitter {
     this.context = context;
     this.progress = progress;
     this.membership = membership;
-    throttle = new Throttle(context.getLoop(), STEP_INTERVAL, this::proposeStep);
+    schedule = new StepSchedule(context, progress);
+    throttle = new Throttle(context.getLoop(), schedule::getMinIntervalNanos, this::proposeStep);
     lastStepNanos = context.getLoop().getMonotonicNanos();
     progress.setChangeListener(this::requestStep);
     context.addMetadataListener(
@@ -109,7 +107,7 @@ public final class StepCommitter {
   }
 
   private void checkClock() {
-    if (hasUnexaminedChange) {
+    if (hasUnexaminedChange || schedule.isMajorStepAwaited()) {
       requestStep();
     }
   }
@@ -128,11 +126,34 @@ public final class StepCommitter {
       return;
     }
     long wallClockMillis = context.getLoop().getWallClockMillis();
-    if (!hasBacklog && !isStepDue(wallClockMillis)) {
+    StepSchedule.Kind kind = schedule.findDueKind(wallClockMillis, hasBacklog);
+    if (kind == null) {
+      throttle.shortenInterval();
+      if (hasUnexaminedChange && schedule.hasUrgentChange(wallClockMillis)) {
+        throttle.requestRun();
+      }
+      return;
+    }
+    boolean isMinor = kind == StepSchedule.Kind.MINOR;
+    List<SealStep.SourceAdvance> advances = createAdvances(wallClockMillis, isMinor);
+    if (advances.isEmpty()) {
       throttle.shortenInterval();
       return;
     }
-    hasUnexaminedChange = false;
+    isCommitting = true;
+    lastStepNanos = context.getLoop().getMonotonicNanos();
+    Transaction transaction = addStep(context.getStore().beginTransaction(), advances, isMinor);
+    schedule.recordStep(kind);
+    context.getStore().commit(transaction, this::handleOutcome);
+  }
+
+  private boolean isHeld(SourceProgress source) {
+    return HeldSources.findHold(context.getMetadata(), source.getIndex()) != null;
+  }
+
+  /** Also records whether more can be closed after them. */
+  private List<SealStep.SourceAdvance> createAdvances(long wallClockMillis, boolean isMinor) {
+    hasUnexaminedChange = isMinor;
     hasBacklog = false;
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     List<SourceProgress> sources = new ArrayList<>(progress.getSources());
@@ -148,6 +169,9 @@ public final class StepCommitter {
       }
 
       SealMap closable = source.getClosableRegion(wallClockMillis);
+      if (isMinor && !schedule.isMinorAdvance(source, closable)) {
+        continue;
+      }
       SealMap region =
           source.getNextRegion(
               closable,
@@ -156,7 +180,7 @@ public final class StepCommitter {
               commitNanos);
       hasBacklog |= !region.equals(closable);
       hasUnexaminedChange |= hasBacklog || source.isLimitedByClock(wallClockMillis);
-      SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata());
+      SealStep.SourceAdvance advance = source.createAdvance(region, context.getMetadata(), isMinor);
       if (advance != null) {
         advances.add(advance);
         stepBytes +=
@@ -164,18 +188,7 @@ public final class StepCommitter {
       }
     }
     advances.sort(Comparator.comparingInt(SealStep.SourceAdvance::source));
-    if (advances.isEmpty()) {
-      throttle.shortenInterval();
-      return;
-    }
-    isCommitting = true;
-    lastStepNanos = context.getLoop().getMonotonicNanos();
-    Transaction transaction = addStep(context.getStore().beginTransaction(), advances);
-    context.getStore().commit(transaction, this::handleOutcome);
-  }
-
-  private boolean isHeld(SourceProgress source) {
-    return HeldSources.findHold(context.getMetadata(), source.getIndex()) != null;
+    return advances;
   }
 
   private int getMaxShardCount() {
@@ -185,16 +198,6 @@ public final class StepCommitter {
         .map(stage -> versions.getShards(stage).getLatestShards().size())
         .max()
         .orElse(1);
-  }
-
-  private boolean isStepDue(long wallClockMillis) {
-    return context.getLoop().getMonotonicNanos() - lastStepNanos >= PROGRESS_STEP_INTERVAL.toNanos()
-        || progress.getSources().stream()
-            .anyMatch(
-                source ->
-                    source.mayReleaseOutput(
-                        source.getClosableRegion(wallClockMillis),
-                        context.getMetadata().getClosure(source.getIndex()).region()));
   }
 
   /**
@@ -207,7 +210,7 @@ public final class StepCommitter {
             context.getMetadata().getRetainedStepBytes() / BYTES_PER_DOUBLING, MAX_DOUBLING_COUNT);
     return doublingCount > 0
         && context.getLoop().getMonotonicNanos() - lastStepNanos
-            < STEP_INTERVAL.toNanos() << doublingCount;
+            < StepSchedule.MAJOR_INTERVAL_NANOS << doublingCount;
   }
 
   private void handleOutcome(boolean isApplied) {
@@ -222,10 +225,10 @@ public final class StepCommitter {
   }
 
   private static Transaction addStep(
-      Transaction transaction, List<SealStep.SourceAdvance> advances) {
+      Transaction transaction, List<SealStep.SourceAdvance> advances, boolean isMinor) {
     // A step applies only while the producer sets whose marks it rests on are still current.
     advances.forEach(advance -> transaction.require(RecordKey.ofProducerSet(advance.source())));
-    return transaction.addStep(advances);
+    return transaction.addStep(advances, isMinor);
   }
 
   private Done sealByOperator(SealSource request, Transaction transaction) {
@@ -239,8 +242,9 @@ public final class StepCommitter {
     }
     SealStep.SourceAdvance advance =
         source.createAdvance(
-            normalizeRegion(source.getSource(), request.region()), context.getMetadata());
-    if (advance == null) {
+            normalizeRegion(source.getSource(), request.region()), context.getMetadata(), false);
+    if (advance == null
+        || context.getMetadata().getClosure(source.getIndex()).region().covers(advance.region())) {
       return new Done();
     }
     if (context.getMetadata().isSwitching() || isHeld(source)) {
@@ -255,7 +259,7 @@ public final class StepCommitter {
           "source '%s' has %d producers, and only their marks can close it; remove them first"
               .formatted(request.source(), memberCount));
     }
-    addStep(transaction, List.of(advance));
+    addStep(transaction, List.of(advance), false);
     return new Done();
   }
 

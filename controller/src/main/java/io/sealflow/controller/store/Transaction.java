@@ -58,7 +58,12 @@ public final class Transaction {
    * rows, and a stage must emit those before a later one applies a step.
    */
   public Transaction addStep(List<SealStep.SourceAdvance> advances) {
-    SealStep next = new SealStep(metadata.getLastStep() + 1, advances);
+    return addStep(advances, false);
+  }
+
+  /** As {@link #addStep(List)}. The first step after a replacement is never minor. */
+  public Transaction addStep(List<SealStep.SourceAdvance> advances, boolean isMinor) {
+    SealStep next = new SealStep(metadata.getLastStep() + 1, advances, isMinor);
     if (metadata.getLastStep() > 0) {
       PipelineVersion active = metadata.getVersions().getActive();
       for (int source : active.sources()) {

@@ -130,7 +130,7 @@ public final class Planner {
       addSink(sink.stream(), graph.getStreams().getSchema(sink.stream()), retention);
     }
     addSink(Sink.ERRORS, ErrorSink.SCHEMA, Sink.UNTIL_CONSUMED);
-    List<Source> sources = pipeline.sources().stream().map(this::createSource).toList();
+    List<io.sealflow.model.Source> sources = pipeline.sources();
     for (int source = 0; source < sources.size(); source++) {
       logGroups.put(sources.get(source).name(), new LogGroup(LogGroup.Kind.SOURCE, source));
     }
@@ -148,9 +148,21 @@ public final class Planner {
                         feed.stage(),
                         feed.awaited()))
             .toList();
+    PromptStages prompt =
+        new PromptStages(
+            pipeline.rules().isAtLeast(RuleVersion.V4) ? sources : List.of(),
+            stages,
+            stagePlans,
+            topologyFeeds,
+            outputs);
     Topology topology =
         new Topology(
-            pipeline.name(), sources, stages, topologyFeeds, outputs, List.copyOf(sinks.values()));
+            pipeline.name(),
+            sources.stream().map(source -> createSource(source, prompt)).toList(),
+            prompt.getStages(),
+            topologyFeeds,
+            outputs,
+            List.copyOf(sinks.values()));
     return new Plan(
         graph.getStreams(),
         catalog,
@@ -160,9 +172,9 @@ public final class Planner {
         List.of());
   }
 
-  private Source createSource(io.sealflow.model.Source source) {
+  private Source createSource(io.sealflow.model.Source source, PromptStages prompt) {
     Schema schema = source.getIngestSchema();
-    SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal());
+    SealSpec seal = source.seal() == null ? null : createSealSpec(source, source.seal(), prompt);
     Producers producers = source.producers();
     return new Source(
         source.name(),
@@ -197,7 +209,7 @@ public final class Planner {
 
   /** Producers and ingest nodes evaluate no expression, so a mark refers only to sent fields. */
   private SealSpec createSealSpec(
-      io.sealflow.model.Source source, io.sealflow.model.Source.Seal seal) {
+      io.sealflow.model.Source source, io.sealflow.model.Source.Seal seal, PromptStages prompt) {
     Schema schema = source.sentSchema();
     List<Integer> indexes = seal.keyFields().stream().map(schema::indexOf).toList();
     List<Integer> keyFields = indexes.contains(-1) ? List.of() : indexes;
@@ -220,7 +232,8 @@ public final class Planner {
         pipeline.rules().isAtLeast(RuleVersion.V3)
                 && time.getGranularityMillis() != time.mapping().getGranularityMillis()
             ? time.mapping()
-            : null);
+            : null,
+        prompt.findMajorPeriodMillis(source.name()));
   }
 
   private void addStage(StageGrouper.Group group) {

@@ -2,6 +2,7 @@ package io.sealflow.protocol.log;
 
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The committed entries that one node stores. The feed server reads through this interface. */
@@ -25,6 +26,11 @@ public interface CommittedLogs {
    * #getCommittedOffset} that it has not confirmed since its start.
    */
   boolean isRecovering(LogId log);
+
+  /**
+   * Calls {@code listener} with a log whose committed offset has advanced. It must only take note.
+   */
+  default void addCommitListener(Consumer<LogId> listener) {}
 
   /** Returns whether the journal of these logs has no space for further rows. */
   default boolean isJournalFull() {

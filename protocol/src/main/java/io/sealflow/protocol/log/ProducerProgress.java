@@ -40,5 +40,8 @@ public record ProducerProgress(
   public interface Provider {
     /** Returns the logs whose last segment is on this node, in log order; copies no marks. */
     List<ProducerProgress> getProducerProgress();
+
+    /** Calls {@code listener} when marks are committed. Otherwise they wait for a heartbeat. */
+    default void addMarkListener(Runnable listener) {}
   }
 }

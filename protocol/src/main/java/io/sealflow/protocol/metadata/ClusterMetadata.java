@@ -315,7 +315,7 @@ public final class ClusterMetadata {
       lastStep = step.number();
       steps.addStep(step);
       for (SealStep.SourceAdvance advance : step.advances()) {
-        closures.put(advance.source(), getClosure(advance.source()).add(lastStep, advance));
+        closures.put(advance.source(), getClosure(advance.source()).add(step, advance));
       }
     }
     for (MetadataRecord record : delta.puts()) {

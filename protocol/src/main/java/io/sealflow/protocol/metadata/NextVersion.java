@@ -165,7 +165,8 @@ public record NextVersion(Topology topology, PipelineVersion version) {
         stage.components(),
         toIds(stage.feeds(), version.feeds()),
         toIds(stage.outputs(), version.outputs()),
-        stage.stepSources().stream().map(version.sources()::get).toList());
+        stage.stepSources().stream().map(version.sources()::get).toList(),
+        stage.isPrompt());
   }
 
   private static Feed translateFeed(Feed feed, PipelineVersion version) {

@@ -5,6 +5,7 @@ import io.sealflow.protocol.seal.SealLimits;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealMapInterner;
 import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Arrays;
 
 /**
@@ -12,8 +13,18 @@ import java.util.Arrays;
  *
  * @param offsets by log index, the highest position in any step; 0 for logs beyond its length
  * @param lastStep the last step that advanced the source, or 0
+ * @param awaitsMajorStep whether that step was minor, so that only prompt stages have all of it
  */
-public record SourceClosure(int source, SealMap region, long[] offsets, long lastStep) {
+public record SourceClosure(
+    int source,
+    SealMap region,
+    long[] offsets,
+    long lastStep,
+    @SinceRevision(4) boolean awaitsMajorStep) {
+  public SourceClosure(int source, SealMap region, long[] offsets, long lastStep) {
+    this(source, region, offsets, lastStep, false);
+  }
+
   public long getOffset(int logIndex) {
     return logIndex < offsets.length ? offsets[logIndex] : 0;
   }
@@ -24,10 +35,10 @@ public record SourceClosure(int source, SealMap region, long[] offsets, long las
   }
 
   SourceClosure withRegion(SealMap newRegion) {
-    return new SourceClosure(source, newRegion, offsets, lastStep);
+    return new SourceClosure(source, newRegion, offsets, lastStep, awaitsMajorStep);
   }
 
-  SourceClosure add(long step, SealStep.SourceAdvance advance) {
+  SourceClosure add(SealStep step, SealStep.SourceAdvance advance) {
     int length = offsets.length;
     for (LogPosition position : advance.positions()) {
       length = Math.max(length, position.log().index() + 1);
@@ -37,6 +48,10 @@ public record SourceClosure(int source, SealMap region, long[] offsets, long las
       newOffsets[position.log().index()] = position.offset();
     }
     return new SourceClosure(
-        source, SealMapInterner.internMap(region.union(advance.region())), newOffsets, step);
+        source,
+        SealMapInterner.internMap(region.union(advance.region())),
+        newOffsets,
+        step.number(),
+        step.isMinor());
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.seal;
 
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,15 +9,23 @@ import java.util.List;
 /**
  * The controllers' agreement that more of some sources is closed. One sequence, numbered from 1
  * without gaps, covers all sources.
+ *
+ * @param isMinor whether only prompt stages apply the step. The next step that is not minor repeats
+ *     all that it closes, and all its positions
  */
-public record SealStep(long number, List<SourceAdvance> advances) {
+public record SealStep(
+    long number, List<SourceAdvance> advances, @SinceRevision(4) boolean isMinor) {
+  public SealStep(long number, List<SourceAdvance> advances) {
+    this(number, advances, false);
+  }
+
   /**
-   * Returns this step with an advance of {@code source}, which closes nothing if it had none. Every
-   * stage that reads the source then runs the step.
+   * Returns this as a major step with an advance of {@code source}, which closes nothing if it had
+   * none. Every stage that reads the source then runs the step.
    */
   public SealStep includeSource(int source, long membershipVersion) {
     if (advances.stream().anyMatch(advance -> advance.source() == source)) {
-      return this;
+      return new SealStep(number, advances);
     }
     List<SourceAdvance> extended = new ArrayList<>(advances);
     extended.add(new SourceAdvance(source, SealMap.EMPTY, membershipVersion, List.of()));

@@ -15,18 +15,33 @@ import org.jspecify.annotations.Nullable;
  *     step of any other may be delayed
  * @param window computes the seal's time field if its windows are shifted or local, so that not
  *     every multiple of {@code granularityMillis} starts one. Otherwise null
+ * @param majorPeriodMillis as {@code releasePeriodMillis}, for the stages that are not prompt. 0 if
+ *     no prompt stage needs the source, which then has no minor steps
  */
 public record SealSpec(
     List<Integer> keyFields,
     int timeField,
     long granularityMillis,
     long releasePeriodMillis,
-    @SinceRevision(3) @Nullable TimeMapping window) {
+    @SinceRevision(3) @Nullable TimeMapping window,
+    @SinceRevision(4) long majorPeriodMillis) {
   public static final int UNTIMED = -1;
 
   public SealSpec(
       List<Integer> keyFields, int timeField, long granularityMillis, long releasePeriodMillis) {
-    this(keyFields, timeField, granularityMillis, releasePeriodMillis, null);
+    this(keyFields, timeField, granularityMillis, releasePeriodMillis, null, 0);
+  }
+
+  /** Returns whether only prompt stages need the advance from {@code closed} to {@code region}. */
+  public boolean isMinorAdvance(SealMap closed, SealMap region) {
+    return hasMinorSteps()
+        && region.isUniform()
+        && Math.floorDiv(region.getMinTime(), majorPeriodMillis)
+            == Math.floorDiv(closed.getMinTime(), majorPeriodMillis);
+  }
+
+  public boolean hasMinorSteps() {
+    return majorPeriodMillis > 0;
   }
 
   /** Returns {@code region} with each time rounded down to the start of a window of the seal. */

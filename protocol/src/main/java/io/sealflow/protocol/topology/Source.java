@@ -134,4 +134,8 @@ public record Source(
   public TimestampFormat getTimestampFormat(int field) {
     return timestampFormats.getOrDefault(schema.getField(field).name(), TimestampFormat.DEFAULT);
   }
+
+  public boolean hasMinorSteps() {
+    return seal != null && seal.hasMinorSteps();
+  }
 }

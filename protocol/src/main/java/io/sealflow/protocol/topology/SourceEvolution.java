@@ -126,7 +126,8 @@ public final class SourceEvolution {
             previous.timeField(),
             previous.granularityMillis(),
             seal.releasePeriodMillis(),
-            seal.window());
+            seal.window(),
+            seal.majorPeriodMillis());
   }
 
   private static String describeSeal(Source source) {

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.topology;
 
 import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 
 /**
@@ -10,6 +11,8 @@ import java.util.List;
  * @param feeds the inputs, as indexes into {@link Topology#feeds}
  * @param outputs indexes into {@link Topology#outputs}
  * @param stepSources the sources whose seal steps the stage needs; if empty it reads no steps
+ * @param isPrompt whether seals that are less than a second apart can release its output, or that
+ *     of a stage that awaits it. It then also applies {@link SealStep#isMinor minor} steps
  */
 public record Stage(
     String name,
@@ -18,11 +21,27 @@ public record Stage(
     List<String> components,
     List<Integer> feeds,
     List<Integer> outputs,
-    List<Integer> stepSources) {
+    List<Integer> stepSources,
+    @SinceRevision(4) boolean isPrompt) {
   public static final int MAX_SHARD_COUNT = 4096;
 
+  public Stage(
+      String name,
+      Mode mode,
+      int shardCount,
+      List<String> components,
+      List<Integer> feeds,
+      List<Integer> outputs,
+      List<Integer> stepSources) {
+    this(name, mode, shardCount, components, feeds, outputs, stepSources, false);
+  }
+
+  public Stage toPrompt() {
+    return new Stage(name, mode, shardCount, components, feeds, outputs, stepSources, true);
+  }
+
   public Stage withShardCount(int count) {
-    return new Stage(name, mode, count, components, feeds, outputs, stepSources);
+    return new Stage(name, mode, count, components, feeds, outputs, stepSources, isPrompt);
   }
 
   /** Returns whether {@code shard} reads log {@code logIndex} of the origins of the feeds. */
@@ -30,9 +49,15 @@ public record Stage(
     return !mode.readsOneLog() || logIndex == shard;
   }
 
-  /** Returns whether {@code step} advances one of the step sources. */
+  /** Returns whether {@code step} advances one of the step sources, and is not skipped. */
   public boolean needsStep(SealStep step) {
-    return step.advances().stream().anyMatch(advance -> stepSources.contains(advance.source()));
+    return !skipsStep(step)
+        && step.advances().stream().anyMatch(advance -> stepSources.contains(advance.source()));
+  }
+
+  /** Returns whether the stage neither waits for the positions of {@code step} nor applies it. */
+  public boolean skipsStep(SealStep step) {
+    return step.isMinor() && !isPrompt;
   }
 
   /** How replicas agree on their output. */

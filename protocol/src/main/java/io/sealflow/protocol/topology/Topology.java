@@ -36,6 +36,10 @@ public record Topology(
     return stages.get(feeds.get(feed).stage()).mode().readsRows();
   }
 
+  public boolean hasMinorSteps() {
+    return sources.stream().anyMatch(Source::hasMinorSteps);
+  }
+
   /** Returns the group of the cuts that order the outputs of {@code stage}, or null. */
   public @Nullable LogGroup findCutGroup(int stage) {
     Stage ordered = stages.get(stage);

@@ -10,6 +10,8 @@ import io.sealflow.protocol.feed.FeedMessages.GetLogEnds;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -68,6 +70,7 @@ public final class FeedServer {
   private long tick;
   private long promptTick;
   private long periodTick;
+  private long releaseTick;
   private long yieldNanos;
 
   /** When the server last had no pass to continue. */
@@ -85,6 +88,8 @@ public final class FeedServer {
   private boolean isPassLate;
   private boolean isPassRunning;
   private boolean isSliceScheduled;
+  private boolean isCommitCheckScheduled;
+  private boolean hasPromptOutput;
 
   /**
    * Starts serving.
@@ -111,6 +116,7 @@ public final class FeedServer {
     probes = new ProbeResponder(logs);
     releases = new ReleaseTrigger(metadata, logs);
     metadata.addListener(this::onMetadataChange);
+    logs.addCommitListener(this::onCommit);
     context.network().setHandler(Poll.class, this::onPoll);
     context
         .network()
@@ -155,7 +161,41 @@ public final class FeedServer {
 
   private void onMetadataChange(MetadataChange change) {
     if (releases.recordChange(change) && releases.tryAcquirePass(tick, intervals, true)) {
+      requestReleasePass();
+    }
+  }
+
+  private void onCommit(LogId log) {
+    boolean isSource = log.group().kind() == LogGroup.Kind.SOURCE;
+    if ((isSource && isCommitCheckScheduled) || !releases.isPrompt(log)) {
+      return;
+    }
+    hasPromptOutput |= !isSource;
+    if (!isCommitCheckScheduled) {
+      isCommitCheckScheduled = true;
+      loop.execute(this::checkPromptCommits);
+    }
+  }
+
+  /** A step can name offsets whose commit another replica has reported first. */
+  private void checkPromptCommits() {
+    isCommitCheckScheduled = false;
+    if (hasPromptOutput && releases.tryAcquireBudget(tick, intervals)) {
       requestPass(PassKind.EARLY);
+    } else if (releases.tryAcquirePass(tick, intervals, true)) {
+      requestReleasePass();
+    }
+    hasPromptOutput = false;
+  }
+
+  /** While steps follow each other closely, their passes replace those of the ticks. */
+  private void requestReleasePass() {
+    boolean isFrequent = tick - releaseTick <= 1;
+    releaseTick = tick;
+    requestPass(PassKind.EARLY);
+    if (isFrequent) {
+      periodTick++;
+      promptTick++;
     }
   }
 

@@ -72,6 +72,23 @@ final class ReleaseTrigger {
     return hasRelease;
   }
 
+  /** Returns whether the readers of {@code log} may include a prompt stage or its consumers. */
+  boolean isPrompt(LogId log) {
+    Topology topology = metadata.getTopology();
+    int index = log.group().index();
+    if (topology == null || index < 0) {
+      return false;
+    }
+    return switch (log.group().kind()) {
+      case SOURCE ->
+          index < topology.sources().size() && topology.sources().get(index).hasMinorSteps();
+      case OUTPUT ->
+          index < topology.outputs().size()
+              && topology.stages().get(topology.outputs().get(index).stage()).isPrompt();
+      default -> false;
+    };
+  }
+
   void setStreams(List<ServedStream> streams) {
     Map<LogId, LogState> states = new LinkedHashMap<>();
     for (ServedStream stream : streams) {
@@ -120,7 +137,14 @@ final class ReleaseTrigger {
         }
       }
     }
-    return isDue && budget.tryAcquire(tick, intervals.promptTicks());
+    return isDue && tryAcquireBudget(tick, intervals);
+  }
+
+  /** With few readers, the leader's interval between minor steps is the only limit. */
+  boolean tryAcquireBudget(long tick, FrameIntervals intervals) {
+    Topology topology = metadata.getTopology();
+    return (intervals.promptTicks() == 1 && topology != null && topology.hasMinorSteps())
+        || budget.tryAcquire(tick, intervals.promptTicks());
   }
 
   /** A comparison of large regions would be slow, and any advance of one may release output. */

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private final Journal journal;
   private final AppendHandler appendHandler;
   private final GapFiller gapFiller;
+  private final CommitListeners listeners = new CommitListeners();
   private final EntryComparator comparator;
   private final LogMap<LogReplica> replicas = new LogMap<>();
   private final List<LogReplica> sortedReplicas = new ArrayList<>();
@@ -117,6 +119,16 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   @Override
   public boolean isRecovering(LogId log) {
     return !registered || (replicas.get(log) != null && appendHandler.isCommitUnknown(log));
+  }
+
+  @Override
+  public void addCommitListener(Consumer<LogId> listener) {
+    listeners.addCommitListener(listener);
+  }
+
+  @Override
+  public void addMarkListener(Runnable listener) {
+    listeners.addMarkListener(listener);
   }
 
   @Override
@@ -204,7 +216,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
           || (!isStored && record.segments().stream().allMatch(s -> s.indexOfNode(nodeId) < 0))) {
         return null;
       }
-      replica = new LogReplica(log, nodeId, journal, metadata);
+      replica = new LogReplica(log, nodeId, journal, metadata, listeners);
       replica.applyRecord(metadata.getWrittenLog(log));
       replicas.set(log, replica);
       sortedReplicas.add(replica);

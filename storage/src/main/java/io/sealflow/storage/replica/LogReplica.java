@@ -49,6 +49,7 @@ final class LogReplica {
   final LogId log;
   private final int nodeId;
   private final Journal journal;
+  private final CommitListeners listeners;
   private final ClusterMetadata metadata;
 
   /** By segment number, the offset below which none of the segment's entries is missing. */
@@ -77,7 +78,9 @@ final class LogReplica {
   /** The longest tail of this epoch before a roll or the loss of an entry, or 0. */
   private long longestTailOffset;
 
-  LogReplica(LogId log, int nodeId, Journal journal, ClusterMetadata metadata) {
+  LogReplica(
+      LogId log, int nodeId, Journal journal, ClusterMetadata metadata, CommitListeners listeners) {
+    this.listeners = listeners;
     this.metadata = metadata;
     this.log = log;
     this.nodeId = nodeId;
@@ -142,14 +145,22 @@ final class LogReplica {
 
   /** Takes note that the entries below {@code offset} are committed. */
   void commitEntries(long offset) {
+    long previousOffset = committedOffset;
     committedOffset = Math.max(committedOffset, offset);
     if (tail != null) {
       long comparedOffset = Math.min(getComparedOffset(tail.epoch), tail.getOffset());
       committedOffset = Math.max(committedOffset, evidence.getCommittedOffset());
+      long marksOffset = tail.getMarksOffset();
       tail.commitEntries(Math.min(committedOffset, comparedOffset));
+      if (tail.getMarksOffset() > marksOffset) {
+        listeners.recordMark();
+      }
       if (tail.getCheckpointOffset() >= savedCheckpointOffset + checkpointIntervalEntries) {
         saveAttachment();
       }
+    }
+    if (committedOffset > previousOffset) {
+      listeners.recordCommit(log);
     }
   }
 

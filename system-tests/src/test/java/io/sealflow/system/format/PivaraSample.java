@@ -75,7 +75,8 @@ final class PivaraSample {
   List<String> describePlan() {
     return Stream.of(topology.stages(), topology.feeds(), describeOutputs(), feedLines)
         .flatMap(List::stream)
-        .map(Object::toString)
+        // The first release had no prompt stages.
+        .map(element -> element.toString().replace(", isPrompt=false", ""))
         .toList();
   }
 

@@ -11,7 +11,6 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.testkit.workload.Workload;
-import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import java.net.URI;
@@ -52,7 +51,7 @@ public record BenchCluster(
   static Bundle createBundle(
       Workload workload, PipelineFiles files, Map<String, String> plannerOptions) {
     Map<String, String> options = new TreeMap<>(plannerOptions);
-    if (workload.getSettings().kind() == WorkloadKind.PIVARA) {
+    if (workload.getSettings().kind().isPivara()) {
       options.put(PlannerOptions.RECORD_ORDER, "true");
     }
     return Bundles.create(files, List.of(), options);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.testkit.workload.Schedule;
 import io.sealflow.testkit.workload.SealedSink;
-import io.sealflow.testkit.workload.WorkloadKind;
 
 /** Records how long after their scheduled causes records are delivered. */
 final class OutputTimer {
@@ -21,11 +20,11 @@ final class OutputTimer {
   OutputTimer(RunContext context) {
     this.context = context;
     cardSchedule = context.workload().getCardEvents().getSchedule();
-    holdSink = context.getSettings().kind() == WorkloadKind.PIVARA ? "fast_holds" : "fraud_holds";
+    holdSink = context.getSettings().kind().isPivara() ? "fast_holds" : "fraud_holds";
   }
 
   void recordDelivery(String sink, SinkBatch batch, long nanos) {
-    SealedSink sealedSink = SealedSink.findSink(sink);
+    SealedSink sealedSink = SealedSink.findSink(context.getSettings().kind(), sink);
     if (sealedSink != null) {
       sealedSink
           .countRowsByWindowEnd(batch.getSchema(), batch.getRows())

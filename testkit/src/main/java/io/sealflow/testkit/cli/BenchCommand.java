@@ -14,7 +14,6 @@ import io.sealflow.testkit.bench.FaultPlan;
 import io.sealflow.testkit.bench.NodeCounts;
 import io.sealflow.testkit.bench.PartialReport;
 import io.sealflow.testkit.workload.Workload;
-import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -143,7 +142,7 @@ final class BenchCommand implements Callable<Integer> {
     Workload workload = loadOptions.createWorkload();
     FaultPlan faultPlan = createFaultPlan();
     if (replacesPipeline
-        && (workload.getSettings().kind() != WorkloadKind.PIVARA || faultPlan.kinds().size() > 1)) {
+        && (!workload.getSettings().kind().isPivara() || faultPlan.kinds().size() > 1)) {
       throw new CommandException(
           ExitStatus.USAGE, "--replace needs --workload pivara, and takes one --fault at most");
     }

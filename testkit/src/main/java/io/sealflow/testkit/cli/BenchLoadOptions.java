@@ -1,7 +1,6 @@
 package io.sealflow.testkit.cli;
 
 import io.sealflow.testkit.workload.Workload;
-import io.sealflow.testkit.workload.WorkloadKind;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +21,7 @@ final class BenchLoadOptions {
       names = "--duration",
       paramLabel = "SECONDS",
       description =
-          "The measured interval. Default: 40; for pivara, until an hour and a day have closed.")
+          "The measured interval. Default: 40; for pivara and realtime, until an hour and a day have closed.")
   private @Nullable Double durationSeconds;
 
   @Option(
@@ -39,7 +38,7 @@ final class BenchLoadOptions {
         warmUpSeconds != null
             ? convertSeconds(warmUpSeconds)
             : Collections.min(List.of(duration, DEFAULT_DURATION)).dividedBy(2);
-    if (durationSeconds == null && workloadOptions.getKind() == WorkloadKind.PIVARA) {
+    if (durationSeconds == null && workloadOptions.getKind().isPivara()) {
       Duration remainder =
           PIVARA_EVENT_SPAN.dividedBy(Math.max(1, workloadOptions.getTimeScale())).minus(warmUp);
       duration = Collections.max(List.of(duration, remainder));

@@ -21,6 +21,9 @@ final class WorkloadOptions {
   private static final long VELOCITY_TIME_SCALE = 60;
   private static final long MIN_DEFAULT_SEAL_INTERVAL_MILLIS = 100;
 
+  /** The default batch interval, so that every batch has a mark. */
+  private static final long REALTIME_SEAL_INTERVAL_MILLIS = 10;
+
   @Option(
       names = "--workload",
       paramLabel = "NAME",
@@ -68,7 +71,7 @@ final class WorkloadOptions {
       paramLabel = "TIME",
       converter = InstantConverter.class,
       description =
-          "The first event time. Default: 2026-01-01T23:54:00Z for pivara, else 2020-01-01T00:00:00Z.")
+          "The first event time. Default: 2026-01-01T23:54:00Z for pivara and realtime, else 2020-01-01T00:00:00Z.")
   private @Nullable Instant eventStart;
 
   @Option(
@@ -76,7 +79,7 @@ final class WorkloadOptions {
       paramLabel = "DURATION",
       converter = MillisConverter.class,
       description =
-          "The clock time between marks, such as 100ms or 10s. Default: 100ms; for pivara, a second of event time.")
+          "The clock time between marks, such as 100ms or 10s. Default: 100ms; for pivara, a second of event time; for realtime, 10ms.")
   private @Nullable Duration sealInterval;
 
   WorkloadKind getKind() {
@@ -89,15 +92,17 @@ final class WorkloadOptions {
         switch (kind) {
           case MAIN, HISTORY -> MAIN_TIME_SCALE;
           case VELOCITY -> VELOCITY_TIME_SCALE;
-          case PIVARA, SEQUENCE -> 1L;
+          case PIVARA, REALTIME, SEQUENCE -> 1L;
         });
   }
 
   Workload createWorkload(Duration warmUp, Duration duration) {
     long defaultIntervalMillis =
-        Math.max(
-            MIN_DEFAULT_SEAL_INTERVAL_MILLIS,
-            kind == WorkloadKind.PIVARA ? 1_000 / Math.max(1, getTimeScale()) : 0);
+        kind == WorkloadKind.REALTIME
+            ? REALTIME_SEAL_INTERVAL_MILLIS
+            : Math.max(
+                MIN_DEFAULT_SEAL_INTERVAL_MILLIS,
+                kind.isPivara() ? 1_000 / Math.max(1, getTimeScale()) : 0);
     WorkloadSettings settings;
     try {
       settings =

@@ -52,7 +52,7 @@ final class ReleaseCheck {
   }
 
   void addDelivery(String sink, Batch rows, long nanos) {
-    SealedSink sealedSink = SealedSink.findSink(sink);
+    SealedSink sealedSink = SealedSink.findSink(workload.getSettings().kind(), sink);
     if (sealedSink != null) {
       for (long endMillis :
           sealedSink.countRowsByWindowEnd(requireNonNull(schemas.get(sink)), rows).keySet()) {

@@ -21,7 +21,7 @@ public interface OutputVerifier {
     return switch (kind) {
       case MAIN -> new MainVerifier(workload, keys);
       case HISTORY -> new CardHistoryVerifier(workload);
-      case PIVARA -> new PivaraVerifier(workload);
+      case PIVARA, REALTIME -> new PivaraVerifier(workload);
       case SEQUENCE -> new SequenceVerifier(workload);
       case VELOCITY -> new VelocityVerifier(workload);
     };

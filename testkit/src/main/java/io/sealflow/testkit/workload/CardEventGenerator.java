@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Generates the source {@code card_events}. An event's id is its slot. Thread-safe. */
 public final class CardEventGenerator {
   private static final long DISORDER_MILLIS = 200;
+  private static final long REALTIME_DISORDER_MILLIS = 40;
   private static final int[] MCCS = {
     5411, 5541, 5812, 5912, 5311, 5732, 4511, 7011, 5816, 5944, 7995
   };
@@ -57,10 +58,15 @@ public final class CardEventGenerator {
   private final RandomField attributeBits;
 
   CardEventGenerator(WorkloadSettings settings) {
-    boolean isPivara = settings.kind() == WorkloadKind.PIVARA;
+    boolean isPivara = settings.kind().isPivara();
     schedule = Schedule.ofRate((double) settings.rate(), settings.getWarmUpNanos() / 2);
     clock = settings.createClock();
-    disorderMillis = isPivara ? DISORDER_MILLIS : DISORDER_MILLIS * settings.timeScale();
+    disorderMillis =
+        switch (settings.kind()) {
+          case PIVARA -> DISORDER_MILLIS;
+          case REALTIME -> REALTIME_DISORDER_MILLIS;
+          default -> DISORDER_MILLIS * settings.timeScale();
+        };
     cardCount = settings.cardCount();
     hasActiveCards = settings.kind() == WorkloadKind.HISTORY;
     merchants =

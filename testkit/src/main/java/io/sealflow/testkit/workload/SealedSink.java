@@ -23,9 +23,10 @@ public record SealedSink(String timeField, long windowMillis, List<String> sourc
   /**
    * Returns the description of the sink {@code name} of a workload, or null if it is not sealed.
    */
-  public static @Nullable SealedSink findSink(String name) {
+  public static @Nullable SealedSink findSink(WorkloadKind kind, String name) {
     return switch (name) {
-      case "fast_holds" -> new SealedSink("event_time", SECOND_MILLIS, CARDS);
+      case "fast_holds" ->
+          new SealedSink("event_time", kind == WorkloadKind.REALTIME ? 1 : SECOND_MILLIS, CARDS);
       case "data_quality", "merchant_baseline.anomalies", "review_queue" ->
           new SealedSink("minute", MINUTE_MILLIS, CARDS);
       case "currency_positions", "busy_cards" ->

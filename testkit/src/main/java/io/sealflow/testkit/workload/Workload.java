@@ -22,6 +22,7 @@ public final class Workload {
 
   private static final long HOUR_MILLIS = 3_600_000;
   private static final long PIVARA_SEAL_LAG_MILLIS = 250;
+  private static final long REALTIME_SEAL_LAG_MILLIS = 50;
   private static final long EXAMPLE_HOLD_CENTS = 5_000_000;
 
   /** The hold threshold is the expected hourly total of the merchant at this quantile of ranks. */
@@ -44,12 +45,16 @@ public final class Workload {
     files = readFiles(settings, holdThresholdCents);
     pipeline = PipelineLoader.load(files);
 
-    boolean isPivara = settings.kind() == WorkloadKind.PIVARA;
+    boolean isPivara = settings.kind().isPivara();
     MarkSchedule marks =
         new MarkSchedule(
             settings.createClock(),
             settings.sealIntervalMillis() * settings.timeScale(),
-            isPivara ? PIVARA_SEAL_LAG_MILLIS : cardEvents.getDisorderMillis());
+            switch (settings.kind()) {
+              case PIVARA -> PIVARA_SEAL_LAG_MILLIS;
+              case REALTIME -> REALTIME_SEAL_LAG_MILLIS;
+              default -> cardEvents.getDisorderMillis();
+            });
     sources.add(
         new SourceLoad(
             CARD_EVENTS,
@@ -118,6 +123,9 @@ public final class Workload {
             .replace(
                 "sum(amount_cents) >= " + EXAMPLE_HOLD_CENTS,
                 "sum(amount_cents) >= " + holdThresholdCents);
+    if (settings.kind() == WorkloadKind.REALTIME) {
+      text = text.replace("seal: [merchant_id, second]", "seal: [merchant_id, event_time]");
+    }
     Map<String, byte[]> tables = new TreeMap<>();
     Pattern.compile("table: (\\S+)")
         .matcher(text)

@@ -8,7 +8,10 @@ public enum WorkloadKind {
   PIVARA("pivara"),
   SEQUENCE("sequence"),
   VELOCITY("card-velocity"),
-  HISTORY("card-history");
+  HISTORY("card-history"),
+
+  /** {@link #PIVARA}, but sealed on the event time itself, and closely behind it. */
+  REALTIME("pivara");
 
   private final String exampleName;
 
@@ -19,6 +22,11 @@ public enum WorkloadKind {
   /** Returns the name of the pipeline's directory under {@code examples}. */
   public String getExampleName() {
     return exampleName;
+  }
+
+  /** Returns whether the workload runs all of Pivara's components and sources. */
+  public boolean isPivara() {
+    return this == PIVARA || this == REALTIME;
   }
 
   @Override

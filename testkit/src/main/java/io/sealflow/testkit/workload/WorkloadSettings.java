@@ -37,8 +37,7 @@ public record WorkloadSettings(
   public WorkloadSettings {
     requireAtLeast("rate", rate, 1);
     requireAtLeast("producers", producerCount, 1);
-    requireAtLeast(
-        "merchants", merchantCount, kind == WorkloadKind.PIVARA ? MIN_PIVARA_MERCHANT_COUNT : 1);
+    requireAtLeast("merchants", merchantCount, kind.isPivara() ? MIN_PIVARA_MERCHANT_COUNT : 1);
     requireAtLeast("cards", cardCount, 1);
     requireAtLeast("time scale", timeScale, 1);
     requireAtLeast("seal interval in milliseconds", sealIntervalMillis, 1);
@@ -57,8 +56,7 @@ public record WorkloadSettings(
 
   /** Returns the default event time at the start of a run. */
   public static long getDefaultStartMillis(WorkloadKind kind) {
-    return Instant.parse(
-            kind == WorkloadKind.PIVARA ? "2026-01-01T23:54:00Z" : "2020-01-01T00:00:00Z")
+    return Instant.parse(kind.isPivara() ? "2026-01-01T23:54:00Z" : "2020-01-01T00:00:00Z")
         .toEpochMilli();
   }
 

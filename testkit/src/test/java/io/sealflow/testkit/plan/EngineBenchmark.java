@@ -92,7 +92,7 @@ public final class EngineBenchmark {
 
   static Workload createWorkload(String name, long millis) {
     WorkloadKind kind = WorkloadKind.valueOf(name.toUpperCase(Locale.ROOT));
-    boolean isPivara = kind == WorkloadKind.PIVARA;
+    boolean isPivara = kind.isPivara();
     long start = WorkloadSettings.getDefaultStartMillis(kind);
     return new Workload(
         new WorkloadSettings(
@@ -104,7 +104,7 @@ public final class EngineBenchmark {
             20_000_000 / LOAD_DIVISOR,
             0,
             switch (kind) {
-              case PIVARA -> 1;
+              case PIVARA, REALTIME -> 1;
               case VELOCITY -> 60;
               case MAIN, HISTORY, SEQUENCE -> 360;
             },

@@ -390,9 +390,13 @@ final class ComputedLog implements OutputLog {
     if (isStopped || !isComplete) {
       return;
     }
+    long previousOffset = committedOffset;
     for (PeerVotes votes : votesByPeer.values()) {
       committedOffset =
           Math.max(committedOffset, Math.min(durableEnd.offset(), votes.getMatchedOffset()));
+    }
+    if (committedOffset > previousOffset) {
+      owner.recordCommit(log);
     }
   }
 }

@@ -37,6 +37,7 @@ public final class ComputedLogs implements CommittedLogs {
   private final Set<ComputedLog> unsyncedLogs = new LinkedHashSet<>();
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
   private final Map<LogId, VoteHistory> voteHistories = new HashMap<>();
+  private Consumer<LogId> commitListener = _ -> {};
   private boolean isSyncing;
   private long mismatchCount;
 
@@ -121,6 +122,15 @@ public final class ComputedLogs implements CommittedLogs {
   public boolean isRecovering(LogId log) {
     ComputedLog computed = logs.get(log);
     return computed == null || computed.isRecovering();
+  }
+
+  @Override
+  public void addCommitListener(Consumer<LogId> listener) {
+    commitListener = commitListener.andThen(listener);
+  }
+
+  void recordCommit(LogId log) {
+    commitListener.accept(log);
   }
 
   void removeLog(LogId log) {

@@ -9,6 +9,8 @@ import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of the logs of one group, and the position up to which its owner has processed them. */
 public final class FeedInput {
-  /** The steps that are requested ahead. With 10 steps a second, far more than a round trip. */
+  /** The steps that are requested ahead. With 50 steps a second, more than a round trip. */
   private static final int MAX_PENDING_STEPS = 8;
 
   /** Bounds the search among the steps that concern other sources or have been passed. */
@@ -77,14 +79,17 @@ public final class FeedInput {
    * Requests the ranges of the next steps after {@code appliedStep}, so that a backlog arrives in
    * the order in which steps close it. Returns false if further steps have to be requested later.
    */
-  public boolean requestSteps(ClusterMetadata metadata, long appliedStep) {
+  public boolean requestSteps(ClusterMetadata metadata, Stage stage, long appliedStep) {
     if (!tracker.isSource()) {
       return true;
     }
     requestedStep = Math.max(requestedStep, Math.max(appliedStep, metadata.getTrimmedStep()));
     long lastStep = Math.min(metadata.getLastStep(), requestedStep + MAX_EXAMINED_STEPS);
     while (requestedStep < lastStep && reader.getPendingRangeCount() < MAX_PENDING_STEPS) {
-      requestRange(tracker.getStepOffsets(requireNonNull(metadata.getStep(++requestedStep))));
+      SealStep step = requireNonNull(metadata.getStep(++requestedStep));
+      if (!stage.skipsStep(step)) {
+        requestRange(tracker.getStepOffsets(step));
+      }
     }
     return reader.getPendingRangeCount() < MAX_PENDING_STEPS;
   }

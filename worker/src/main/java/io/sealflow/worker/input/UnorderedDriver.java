@@ -291,12 +291,16 @@ public final class UnorderedDriver implements InputDriver {
       return;
     }
     for (Input input : inputs) {
-      boolean isComplete = input.chunks.requestSteps(context.metadata(), steps.getAppliedStep());
+      boolean isComplete =
+          input.chunks.requestSteps(context.metadata(), context.getStage(), steps.getAppliedStep());
       input.chunks.setReadAhead((isComplete || !isSealed) && !isReadAheadPaused(input));
     }
   }
 
   private boolean isReady(SealStep step) {
+    if (context.getStage().skipsStep(step)) {
+      return true;
+    }
     for (Input input : inputs) {
       if (input.isAwaited && !input.getTracker().coversStep(step, context.metadata())) {
         return false;

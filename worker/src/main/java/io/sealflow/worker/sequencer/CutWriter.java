@@ -229,7 +229,7 @@ final class CutWriter {
   /** Cuts follow the steps through a backlog, so that shards can apply each step early. */
   private boolean readChunk(int inputIndex) {
     FeedInput input = inputs.get(inputIndex);
-    input.requestSteps(metadata, lastStep);
+    input.requestSteps(metadata, stage, lastStep);
     input.setReadAhead(true);
     boolean isEntering = enteringGroups.contains(lastPositions.get(inputIndex).group());
     FeedChunk chunk = isEntering && cycleWindow.isFull() ? null : input.pollChunk();

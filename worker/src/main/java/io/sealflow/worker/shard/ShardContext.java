@@ -278,4 +278,9 @@ public record ShardContext(
     return "shard %d of stage %s (components %s)"
         .formatted(id.shard(), getStage().name(), String.join(", ", getStage().components()));
   }
+
+  /** Returns the shard's weight in the {@link ShardScheduler}. */
+  public int getWeight() {
+    return getStage().isPrompt() ? ShardScheduler.PROMPT_WEIGHT : 1;
+  }
 }

@@ -19,6 +19,9 @@ import java.util.function.BooleanSupplier;
 public final class ShardScheduler {
   public static final long NO_STEP = -1;
 
+  /** A prompt stage keeps most of the thread while all others close their windows. */
+  static final int PROMPT_WEIGHT = 32;
+
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
   /** Bounds the quanta of a slice under a simulated clock, which stands still during a task. */
