@@ -41,6 +41,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Width: latency and messages with many shards](width.md)
 - [CPU use of the controllers](controller-cpu.md)
 - [Failover on separate machines](failover.md)
+- [Measuring lag](measuring-lag.md)
 - [Restarting controllers](controller-restarts.md), and [changing their set](controller-changes.md)
 - [Short sessions that overlap](short-sessions.md)
 - [A million sealed keys](single-key-seals.md)

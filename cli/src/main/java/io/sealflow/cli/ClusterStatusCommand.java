@@ -3,13 +3,16 @@ package io.sealflow.cli;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.ClusterHealth;
 import io.sealflow.client.health.HealthCheck;
+import io.sealflow.client.health.LoadRanking;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
+import io.sealflow.transport.Credential;
 import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints the {@link ClusterHealth}. */
@@ -29,23 +33,53 @@ import picocli.CommandLine.Spec;
     description =
         "Lists the nodes, the rates and lags, and every problem. Exits with 3 if there is one.")
 final class ClusterStatusCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-16s %-10s %-22s %-9s %6s %8s  %s%n";
+  private static final String ROW_FORMAT = "%-16s %-10s %-22s %-11s %6s %8s  %s%n";
 
   @Mixin private final ClusterOptions options = new ClusterOptions();
   @Spec private @Nullable CommandSpec spec;
 
+  @Option(
+      names = "--sort",
+      paramLabel = "MEASURE",
+      description = "Ranks components and shards by delay, cpu or state. Default: delay.")
+  private LoadRanking.Measure measure = LoadRanking.Measure.DELAY;
+
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description = "The length of each ranking. Default: 5.")
+  private int rankCount = 5;
+
+  @Option(names = "--hot-keys", description = "Also print the busiest keys. For administrators.")
+  private boolean printsHotKeys;
+
   @Override
   public Integer call() {
+    if (rankCount < 0) {
+      throw new IllegalArgumentException("--top must not be negative, but is " + rankCount);
+    }
     ClusterFile cluster = ClusterFile.read(options.getClusterPath());
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
     List<Integer> nodeIds = cluster.nodes().stream().map(NodeSpec::id).toList();
+    Credential credential = options.readCredential(cluster);
+    if (printsHotKeys && !credential.getPrincipal().hasRole(Principal.Role.ADMIN)) {
+      throw new IllegalArgumentException("--hot-keys needs an administrator's credential");
+    }
     ClusterHealth health;
-    try (var client = SealflowClient.connect(cluster, options.readCredential(cluster), nodeIds)) {
+    try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
       health = new HealthCheck(client).queryHealth();
     }
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
     health.nodes().forEach(node -> printNode(output, node));
     printPipeline(output, health);
+    LoadRanking ranking = health.loads().selectTop(measure, rankCount);
+    ActivityTables.printRanking(
+        output, "COMPONENT (with its stage's delay, CPU)", ranking.components());
+    ActivityTables.printRanking(output, "SHARD", ranking.shards());
+    if (printsHotKeys) {
+      ActivityTables.printHotKeys(output, ranking.hotKeys());
+    }
+    ActivityTables.printHistory(output, health.history());
     health.problems().forEach(problem -> output.println(problem.message()));
     output.printf("The cluster is %s.%n", formatConstant(health.getState()));
     return health.problems().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.CLUSTER_FAILURE;

@@ -4,7 +4,9 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.net.URI;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,17 @@ final class ClusterUrlCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     requireGatewayUrls(ClusterFile.read(options.getClusterPath()))
+        .values()
         .forEach(Objects.requireNonNull(spec).commandLine().getOut()::println);
     return ExitStatus.SUCCESS;
   }
 
-  static List<URI> requireGatewayUrls(ClusterFile cluster) {
-    List<URI> urls = getGatewayUrls(cluster.nodes());
+  /** Returns the URLs by node name. */
+  static Map<String, URI> requireGatewayUrls(ClusterFile cluster) {
+    Map<String, URI> urls = new LinkedHashMap<>();
+    for (NodeSpec node : cluster.nodes()) {
+      getGatewayUrls(List.of(node)).forEach(url -> urls.put(node.name(), url));
+    }
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no node in " + cluster.path() + " has the role gateway");
     }

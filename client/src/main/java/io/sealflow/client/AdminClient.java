@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.ActivityRequests;
 import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
 import io.sealflow.protocol.control.AdminRequests.Deploy;
@@ -122,7 +123,7 @@ public final class AdminClient {
   public CompletableFuture<Map<Integer, AdminRequests.NodeStatus>> getNodeStatuses(
       Set<Integer> nodeIds, Duration timeout) {
     return CompletableFuture.completedFuture(nodeIds)
-        .thenComposeAsync(ids -> nodeQueries.queryNodes(ids, timeout), loop);
+        .thenComposeAsync(ids -> nodeQueries.queryNodes(ids, timeout, true), loop);
   }
 
   /** Waits until all declared nodes are live and, if a pipeline is deployed, it has been placed. */
@@ -287,6 +288,11 @@ public final class AdminClient {
   public CompletableFuture<List<HealthRequests.Problem>> getProblems(Duration timeout) {
     return sendCall(new HealthRequests.GetProblems(), timeout)
         .thenApply(HealthRequests.Problems::problems);
+  }
+
+  /** Returns the rate, the delay and the load of the last minutes. */
+  public CompletableFuture<ActivityRequests.ActivityHistory> getActivityHistory(Duration timeout) {
+    return sendCall(new ActivityRequests.GetActivityHistory(), timeout);
   }
 
   public CompletableFuture<BlockedLogs> getBlockedLogs() {

@@ -47,11 +47,12 @@ final class NodeStatusQueries {
             .mapToLong(nodeId -> replyDelayNanos.getOrDefault(nodeId, 0L))
             .max()
             .orElse(0);
-    return queryNodes(nodeIds, minTimeout.plusNanos(delayNanos));
+    return queryNodes(nodeIds, minTimeout.plusNanos(delayNanos), false);
   }
 
   /** Returns, by node id, the statuses that arrive within {@code timeout}. */
-  CompletableFuture<Map<Integer, NodeStatus>> queryNodes(Set<Integer> nodeIds, Duration timeout) {
+  CompletableFuture<Map<Integer, NodeStatus>> queryNodes(
+      Set<Integer> nodeIds, Duration timeout, boolean includesActivity) {
     if (!hasHandler) {
       hasHandler = true;
       network.setHandler(NodeStatus.class, this::handleReply);
@@ -61,7 +62,8 @@ final class NodeStatusQueries {
     queries.put(queryId, query);
     sendNanos.put(queryId, loop.getMonotonicNanos());
     loop.schedule(MAX_REPLY_DELAY, () -> sendNanos.remove(queryId));
-    nodeIds.forEach(nodeId -> network.getPeer(nodeId).send(new GetNodeStatus(queryId)));
+    nodeIds.forEach(
+        nodeId -> network.getPeer(nodeId).send(new GetNodeStatus(queryId, includesActivity)));
     loop.schedule(nodeIds.isEmpty() ? Duration.ZERO : timeout, () -> finishQuery(queryId));
     return query.result();
   }

@@ -1,5 +1,6 @@
 package io.sealflow.controller;
 
+import io.sealflow.controller.activity.ActivityService;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.controller.cluster.ControllerSetService;
@@ -200,6 +201,7 @@ public final class ControllerRole implements AutoCloseable {
     new RevocationService(leader);
     new StorageAlarmService(leader);
     new StallService(leader, new SourceStalls(leader, progress));
+    new ActivityService(leader, progress, shardReports);
     new StatusService(
         leader, context.node().id(), () -> declaredNodes.get(), progress, shardReports);
     return report -> {

@@ -354,7 +354,9 @@ final class SimulatedControlPlane {
         status.rebuildProgress(),
         busyNanos,
         status.poisonStop(),
-        status.alarm());
+        status.alarm(),
+        status.cuts(),
+        status.recordEnds());
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

@@ -3,6 +3,7 @@ package io.sealflow.operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
+import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -99,6 +100,11 @@ public interface StatefulOperator {
    */
   default BooleanSupplier settleState(long timeMillis) {
     return () -> true;
+  }
+
+  /** Returns the keys that have a large share of the latest rows, the largest first. */
+  default List<KeyShare> findHotKeys() {
+    return List.of();
   }
 
   /** Returns the whole state, to be stored, or to be restored into a new operator. */

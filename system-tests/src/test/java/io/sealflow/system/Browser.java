@@ -45,6 +45,12 @@ final class Browser implements AutoCloseable {
             .asText();
   }
 
+  void setViewport(int width, int height) throws IOException {
+    sendCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
   /** Returns the value of {@code expression} as text; empty if it is undefined or fails. */
   String evaluate(String expression) throws IOException {
     return sendCommand("Runtime.evaluate", Map.of("expression", expression))

@@ -170,7 +170,7 @@ class HealthTest {
                   .filter(
                       line ->
                           !line.matches(
-                              "NODE .*|\\S+ +zone-.*|(Pipeline|It runs|Source|No pipeline|The slowest|The cluster is) .*"))
+                              "NODE .*|\\S+ +zone-.*|(Pipeline|It runs|Source|No pipeline|The slowest|The last|The cluster is| ) .*"))
                   .toList();
           return exitStatus == (state.equals("healthy") ? 0 : 3)
               && lines.getLast().equals("The cluster is " + state + ".")

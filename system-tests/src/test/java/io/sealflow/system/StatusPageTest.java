@@ -67,6 +67,8 @@ class StatusPageTest {
           .isEqualTo("hourly_totals");
       browser.evaluate("location.hash = 'approved'");
       waitForText(browser, "No window of approved waits");
+      checkRankingsAndPlots(browser);
+      checkNarrowPage(browser);
 
       assertThat(
               new GatewayClient(
@@ -78,13 +80,58 @@ class StatusPageTest {
 
       cluster.kill(pipeline.getNodeIds(NodeRole.WORKER).getFirst());
       waitForText(browser, "worker-1 is down");
-      cluster.pause(pipeline.getNodeIds(NodeRole.GATEWAY).getFirst());
-      waitForText(browser, "the gateway has not answered yet");
-      cluster.kill(pipeline.getNodeIds(NodeRole.GATEWAY).getFirst());
-      waitForText(browser, "The status is out of date: no gateway answers");
-      assertThat(browser.evaluate("document.getElementById('state').innerText"))
-          .isEqualTo("unknown");
+      checkPageWithoutControllers(browser, cluster);
+      checkPageWithoutGateway(browser, cluster, url);
     }
+  }
+
+  private static void checkPageWithoutGateway(Browser browser, LocalCluster cluster, URI url)
+      throws Exception {
+    int gatewayId = cluster.getNodes(NodeRole.GATEWAY).getFirst().id();
+    cluster.pause(gatewayId);
+    waitForText(browser, "the gateway has not answered yet");
+    cluster.kill(gatewayId);
+    waitForText(browser, "The status is out of date: no gateway answers");
+    assertThat(browser.evaluate("document.getElementById('state').innerText")).isEqualTo("unknown");
+    assertThat(readPanel(browser)).doesNotContain(" events/s");
+
+    browser.openPage(url);
+    waitForText(browser, "gateway-1 is not running");
+    cluster.restart(gatewayId);
+    waitForText(browser, "gateway-1 is live");
+  }
+
+  private static void checkRankingsAndPlots(Browser browser) throws Exception {
+    browser.evaluate("document.querySelector('button[value=state]').click()");
+    assertThat(browser.evaluate("document.querySelector('[aria-pressed=true]').value"))
+        .isEqualTo("state");
+    assertThat(browser.evaluate("document.getElementById('rankings').innerText"))
+        .contains("hourly_totals\t", "/1\t");
+    waitUntil(
+        "the plot has several points",
+        () ->
+            browser
+                .evaluate("document.querySelector('polyline').points.length > 2")
+                .equals("true"));
+  }
+
+  private static void checkNarrowPage(Browser browser) throws Exception {
+    browser.setViewport(390, 600);
+    browser.evaluate("document.querySelector('#sinks a').click()");
+    waitForText(browser, "OF HOURLY_TOTALS");
+    assertThat(browser.evaluate("live.scrollWidth <= live.clientWidth")).isEqualTo("true");
+    assertThat(browser.evaluate("windows.getBoundingClientRect().top < innerHeight"))
+        .isEqualTo("true");
+  }
+
+  private static void checkPageWithoutControllers(Browser browser, LocalCluster cluster)
+      throws Exception {
+    int controllerId = cluster.getNodes(NodeRole.CONTROLLER).getFirst().id();
+    cluster.kill(controllerId);
+    waitForText(browser, "They wait for controller-1");
+    assertThat(browser.evaluate("state.innerText")).isEqualTo("unhealthy");
+    cluster.restart(controllerId);
+    waitForText(browser, "controller-1 is live");
   }
 
   private static void checkOtherPathsAreRefused(URI url) throws Exception {

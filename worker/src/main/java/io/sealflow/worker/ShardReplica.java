@@ -42,7 +42,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -83,6 +85,7 @@ final class ShardReplica
   private @Nullable Frontier inputLimit;
   private @Nullable List<GroupOffsets> sourceLimits;
   private long emittedRowCount;
+  private final Map<Integer, Long> emittedRowCounts = new HashMap<>();
   private boolean isStopped;
   private boolean isOutOfSpillSpace;
 
@@ -441,6 +444,10 @@ final class ShardReplica
     return emittedRowCount;
   }
 
+  long getOutputRowCount(int output) {
+    return emittedRowCounts.getOrDefault(output, 0L);
+  }
+
   @Override
   public Frontier getFrontier() {
     return driver.getFrontier();
@@ -576,6 +583,7 @@ final class ShardReplica
       log.appendRows(batch.slice(from, to));
     }
     emittedRowCount += batch.rowCount();
+    emittedRowCounts.merge(output, (long) batch.rowCount(), Long::sum);
   }
 
   private void emitMarkers(long step) {

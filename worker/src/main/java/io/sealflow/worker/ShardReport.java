@@ -1,10 +1,12 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.control.ActivityRequests.ComponentState;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointStore;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,6 +166,24 @@ final class ShardReport {
             : List.of());
   }
 
+  Stream<ComponentState> getComponentStates(boolean includesKeys) {
+    if (!(states.get() instanceof Running running)) {
+      return Stream.empty();
+    }
+    return running.replica().getEngine().getStateStatistics().entrySet().stream()
+        .map(
+            entry ->
+                new ComponentState(
+                    context.id().stage(),
+                    context.id().shard(),
+                    entry.getKey(),
+                    entry.getValue().memoryBytes(),
+                    entry.getValue().diskBytes(),
+                    includesKeys
+                        ? running.replica().getEngine().findHotKeys(entry.getKey())
+                        : List.of()));
+  }
+
   void collectMetrics(Metrics.Samples samples) {
     ShardState state = states.get();
     ShardReplica replica = state.replica();
@@ -187,6 +208,7 @@ final class ShardReport {
         state instanceof Running running ? running.replica().getEngine().getPartitionCount() : 0);
     values.put("input_bytes_total", replica == null ? 0 : replica.getReceivedBytes());
     values.put("output_rows_total", replica == null ? 0 : replica.getEmittedRowCount());
+    values.put("error_rows_total", countErrorRows(replica));
     Map<String, String> labels =
         Map.of("stage", context.getStage().name(), "shard", String.valueOf(context.id().shard()));
     values.forEach(
@@ -200,6 +222,18 @@ final class ShardReport {
               (component, statistics) ->
                   collectStateMetrics(samples, labels, component, statistics));
     }
+  }
+
+  private long countErrorRows(@Nullable ShardReplica replica) {
+    if (replica == null) {
+      return 0;
+    }
+    return context.topology().sinks().stream()
+        .filter(sink -> sink.name().equals(Sink.ERRORS))
+        .flatMap(sink -> sink.outputs().stream())
+        .distinct()
+        .mapToLong(replica::getOutputRowCount)
+        .sum();
   }
 
   private static void collectStateMetrics(

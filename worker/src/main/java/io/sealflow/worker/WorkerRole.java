@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.control.ActivityRequests.ComponentState;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReshardingMessages.ReshardingReport;
 import io.sealflow.protocol.control.ShardStatus;
@@ -152,6 +153,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public List<ShardStatus> getShardStatuses() {
     return shards.getStatuses();
+  }
+
+  @Override
+  public List<ComponentState> getComponentStates(boolean includesKeys) {
+    return getReports().flatMap(report -> report.getComponentStates(includesKeys)).toList();
   }
 
   @Override

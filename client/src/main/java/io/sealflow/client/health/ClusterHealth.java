@@ -1,5 +1,6 @@
 package io.sealflow.client.health;
 
+import io.sealflow.protocol.control.ActivityRequests.ActivityHistory;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.SealExplanation;
@@ -19,7 +20,9 @@ public record ClusterHealth(
     List<Problem> problems,
     List<Node> nodes,
     List<SourceProgress> sources,
-    List<StageProgress> stages) {
+    List<StageProgress> stages,
+    LoadRanking loads,
+    ActivityHistory history) {
   /** The summary of the problems. */
   public enum State {
     HEALTHY,
@@ -36,7 +39,8 @@ public record ClusterHealth(
     UNKNOWN,
     DRAINING,
     DRAINED,
-    RUNNING
+    RUNNING,
+    CATCHING_UP
   }
 
   /** The counts are null if no leader knows the node. */

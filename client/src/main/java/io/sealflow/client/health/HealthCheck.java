@@ -3,6 +3,7 @@ package io.sealflow.client.health;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.ClusterHealth.NodeState;
+import io.sealflow.protocol.control.ActivityRequests.ActivityHistory;
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
@@ -17,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks the controller leader and every node for the {@link ClusterHealth}. Its methods block. */
 public final class HealthCheck {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration PROMPT_ANSWER_DELAY = Duration.ofMillis(1500);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MIN_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -40,12 +44,31 @@ public final class HealthCheck {
     declaredNodes = client.getNodes();
   }
 
+  /** Waits for an election if all controllers run. */
   public ClusterHealth queryHealth() {
-    ClusterHealth health = queryLeader(LEADER_TIMEOUT);
+    return queryHealth(true);
+  }
+
+  /** Answers within about 4 s if no controller leads, for a display that refreshes. */
+  public ClusterHealth queryCurrentHealth() {
+    return queryHealth(false);
+  }
+
+  private ClusterHealth queryHealth(boolean awaitsElection) {
+    // Absent nodes are known only after a timeout, which runs beside that of a silent leader.
+    CompletableFuture<ClusterStatus> status = admin.getStatus(LEADER_TIMEOUT);
+    boolean isPrompt =
+        status
+            .handle((answer, failure) -> failure == null)
+            .completeOnTimeout(false, PROMPT_ANSWER_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    Map<Integer, NodeStatus> answers = isPrompt ? null : queryNodes(declaredNodes.stream());
+    ClusterHealth health = queryLeader(status, LEADER_TIMEOUT);
     if (health != null) {
       return health;
     }
-    Set<Integer> runningIds = queryNodes(declaredNodes.stream()).keySet();
+    Set<Integer> runningIds =
+        (answers == null ? queryNodes(declaredNodes.stream()) : answers).keySet();
     List<String> absentControllers =
         declaredNodes.stream()
             .filter(
@@ -54,7 +77,10 @@ public final class HealthCheck {
             .map(NodeSpec::name)
             .toList();
     // If all controllers answer, they are electing a leader.
-    health = absentControllers.isEmpty() ? queryLeader(ELECTION_TIMEOUT) : null;
+    health =
+        awaitsElection && absentControllers.isEmpty()
+            ? queryLeader(admin.getStatus(ELECTION_TIMEOUT), ELECTION_TIMEOUT)
+            : null;
     return health != null ? health : describeWithoutLeader(runningIds, absentControllers);
   }
 
@@ -67,9 +93,10 @@ public final class HealthCheck {
             .map(NodeRecord::spec));
   }
 
-  private @Nullable ClusterHealth queryLeader(Duration timeout) {
+  private @Nullable ClusterHealth queryLeader(
+      CompletableFuture<ClusterStatus> answer, Duration timeout) {
     try {
-      ClusterStatus status = admin.getStatus(timeout).join();
+      ClusterStatus status = answer.join();
       List<Problem> problems = admin.getProblems(timeout).join();
       // The leader's view can be older than the replacement of a disk, so each node is asked.
       Map<Integer, NodeStatus> answers = queryLiveNodes(status);
@@ -78,7 +105,9 @@ public final class HealthCheck {
           problems,
           describeNodes(status, answers),
           PipelineProgress.describeSources(admin, status, answers, timeout),
-          PipelineProgress.describeStages(status, answers));
+          PipelineProgress.describeStages(status, answers),
+          LoadRanking.create(status, answers),
+          admin.getActivityHistory(timeout).join());
     } catch (CompletionException failure) {
       if (failure.getCause() instanceof ControlException refusal
           && refusal.getCode() == ControlException.Code.UNAVAILABLE) {
@@ -119,7 +148,9 @@ public final class HealthCheck {
                         null))
             .toList(),
         List.of(),
-        List.of());
+        List.of(),
+        LoadRanking.EMPTY,
+        new ActivityHistory(0, List.of()));
   }
 
   private List<ClusterHealth.Node> describeNodes(
@@ -166,6 +197,9 @@ public final class HealthCheck {
     if (answer == null) {
       return node.record().live() ? NodeState.UNKNOWN : NodeState.DOWN;
     }
-    return answer.isRepairing() ? NodeState.REPAIRING : NodeState.LIVE;
+    if (answer.isRepairing()) {
+      return NodeState.REPAIRING;
+    }
+    return answer.activity().isCatchingUp() ? NodeState.CATCHING_UP : NodeState.LIVE;
   }
 }

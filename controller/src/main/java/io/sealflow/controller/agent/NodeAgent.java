@@ -6,6 +6,7 @@ import io.sealflow.controller.agent.NodeMessages.ReportBatch;
 import io.sealflow.controller.agent.NodeMessages.ResendMarks;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.control.MetadataFollower;
+import io.sealflow.protocol.control.ActivityRequests.NodeActivity;
 import io.sealflow.protocol.control.AdminRequests.GetNodeStatus;
 import io.sealflow.protocol.control.AdminRequests.NodeStatus;
 import io.sealflow.protocol.control.MetadataMessages;
@@ -60,6 +61,7 @@ public final class NodeAgent {
   private final FallbackRouter fallbackRouter;
   private final DiskIdentityStore identityStore;
   private final NodeRegistrar registrar;
+  private final ActivityReporter activityReporter;
   private final Throttle sendThrottle;
   private final Deque<NodeReport> queuedReports = new ArrayDeque<>();
   private Supplier<NodeLoad.Ingest> ingestLoadSource = () -> NodeLoad.Ingest.NONE;
@@ -115,6 +117,8 @@ public final class NodeAgent {
             loop,
             ControlIntervals.createInterval(getMetadata(), SEND_INTERVAL),
             this::sendQueuedReports);
+    activityReporter =
+        new ActivityReporter(context, getMetadata(), controllers, () -> eventRates.get());
     follower.setPathListener(() -> loop.execute(this::handlePathChange));
     network.setHandler(ReportBatch.class, (_, batch) -> relayReports(batch));
     network.setHandler(ResendMarks.class, (_, resend) -> progressReporter.resetLog(resend.log()));
@@ -192,6 +196,7 @@ public final class NodeAgent {
   /** Reports the shards of the node's worker role. Called at most once. */
   public void setWorkerStatusSource(WorkerStatusSource source) {
     shardReporter = new ShardReporter(context.loop(), source);
+    activityReporter.setWorker(source);
     new ShardStallDetector(context, getMetadata(), controllers, source);
     context
         .loop()
@@ -307,7 +312,10 @@ public final class NodeAgent {
             progressReporter.getLogStatuses(),
             isRepairing.getAsBoolean(),
             eventRates.get(),
-            Runtime.getRuntime().maxMemory()));
+            Runtime.getRuntime().maxMemory(),
+            query.includesActivity()
+                ? activityReporter.getActivity(peer.getPrincipal())
+                : NodeActivity.NONE));
   }
 
   private void collectMetrics(Metrics.Samples samples) {

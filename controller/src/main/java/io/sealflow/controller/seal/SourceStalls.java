@@ -31,6 +31,7 @@ public final class SourceStalls {
   private final LeaderContext context;
   private final SealProgress progress;
   private final MemberUpdates updates;
+  private final IdleSources idleSources;
   private final long termStartNanos;
   private final Map<Integer, OverdueMembers> overdueMembers = new HashMap<>();
 
@@ -38,6 +39,7 @@ public final class SourceStalls {
     this.context = context;
     this.progress = progress;
     updates = new MemberUpdates(context.getStore());
+    idleSources = new IdleSources(context.getMetadata());
     termStartNanos = context.getLoop().getMonotonicNanos();
     context.getLoop().scheduleRepeating(CHECK_PERIOD, this::checkSources);
   }
@@ -45,7 +47,11 @@ public final class SourceStalls {
   public List<Stall> getStalls() {
     return progress.getSources().stream()
         .filter(this::hasOpenWindows)
-        .flatMap(source -> findStall(source).stream())
+        .flatMap(
+            source ->
+                findStall(source)
+                    .or(() -> idleSources.findStall(source, context.getLoop().getMonotonicNanos()))
+                    .stream())
         .toList();
   }
 
@@ -54,6 +60,7 @@ public final class SourceStalls {
     long termAgeNanos = context.getLoop().getMonotonicNanos() - termStartNanos;
     if (termAgeNanos >= OverdueMembers.MAX_HEARTBEAT_GAP.toNanos()) {
       progress.getSources().forEach(this::checkSource);
+      idleSources.checkSources(context.getLoop().getMonotonicNanos());
       updates.commitChanges(
           progress.getMembers(), member -> member.record.withStallCause(member.stallCause));
     }

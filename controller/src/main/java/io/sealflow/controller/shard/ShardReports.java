@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The latest status of each shard replica, from the current start of its node. */
 public final class ShardReports {
@@ -110,6 +111,13 @@ public final class ShardReports {
             Comparator.comparingInt(
                 report -> -Collections.frequency(records, getRecord.apply(report))))
         .toList();
+  }
+
+  /** Returns the statuses of all live replicas. */
+  public Stream<ShardStatus> getLiveStatuses() {
+    return metadata.getShardPlacements().stream()
+        .flatMap(placement -> getReports(placement).stream())
+        .map(Report::status);
   }
 
   /** Returns how many live replicas of a shard hold a checkpoint. */

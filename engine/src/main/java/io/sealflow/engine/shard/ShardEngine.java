@@ -20,6 +20,7 @@ import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
+import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.ShardRange;
@@ -439,6 +440,14 @@ public final class ShardEngine implements StageEngine {
   @Override
   public boolean awaitsDisk() {
     return cache.isPrefetching() || cache.isBacklogged();
+  }
+
+  @Override
+  public List<KeyShare> findHotKeys(String component) {
+    return runners.stream()
+        .filter(runner -> runner.getTask().getName().equals(component))
+        .flatMap(runner -> runner.findHotKeys().stream())
+        .toList();
   }
 
   @Override

@@ -27,6 +27,7 @@ import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.CallbackFilter;
 import io.sealflow.protocol.engine.EqualRecordCounts;
+import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
@@ -460,6 +461,10 @@ final class TaskRunner {
 
   long getPartitionCount() {
     return operator.getPartitionCount();
+  }
+
+  List<KeyShare> findHotKeys() {
+    return operator.findHotKeys();
   }
 
   List<NamedTable> getTables() {

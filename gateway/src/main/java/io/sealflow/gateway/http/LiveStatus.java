@@ -6,10 +6,14 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.client.health.ClusterHealth;
+import io.sealflow.client.health.LoadRanking;
 import io.sealflow.model.SealTerm;
+import io.sealflow.protocol.control.ActivityRequests.ActivityHistory;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.SealExplanation;
+import io.sealflow.protocol.wire.Principal;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +37,13 @@ record LiveStatus(
     List<String> alarms,
     List<Source> sources,
     List<Sink> sinks,
-    List<OpenWindow> openWindows) {
+    List<OpenWindow> openWindows,
+    List<LoadRanking.Entry> components,
+    List<LoadRanking.Entry> shards,
+    List<LoadRanking.HotKey> hotKeys,
+    ActivityHistory history) {
+  private static final int MAX_RANK_COUNT = 10;
+
   record Problem(String kind, String message) {}
 
   record Node(String name, boolean live, String state, String zone, boolean leader) {}
@@ -52,7 +62,7 @@ record LiveStatus(
    */
   record Sink(String name, List<String> components, long lagSteps, List<String> stoppedStages) {}
 
-  static LiveStatus create(ClusterHealth health, @Nullable Analysis analysis) {
+  static LiveStatus create(ClusterHealth health, @Nullable Analysis analysis, Principal reader) {
     ClusterStatus status = health.status();
     return new LiveStatus(
         formatConstant(health.getState()),
@@ -70,7 +80,21 @@ record LiveStatus(
             : analysis.pipeline().sinks().stream()
                 .map(sink -> describeSink(sink.stream(), analysis, health))
                 .toList(),
-        analysis == null ? List.of() : findOpenWindows(analysis, health));
+        analysis == null ? List.of() : findOpenWindows(analysis, health),
+        health.loads().components(),
+        selectTopShards(health.loads()),
+        reader.hasRole(Principal.Role.ADMIN)
+            ? health.loads().hotKeys().stream().limit(MAX_RANK_COUNT).toList()
+            : List.of(),
+        health.history());
+  }
+
+  /** A large cluster has thousands, and the page shows the first by each measure. */
+  private static List<LoadRanking.Entry> selectTopShards(LoadRanking loads) {
+    return Arrays.stream(LoadRanking.Measure.values())
+        .flatMap(measure -> loads.selectTop(measure, MAX_RANK_COUNT).shards().stream())
+        .distinct()
+        .toList();
   }
 
   private static Node describeNode(ClusterHealth.Node node, @Nullable ClusterStatus status) {

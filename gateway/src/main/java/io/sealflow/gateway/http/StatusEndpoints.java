@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the status page, its data, and the analyzer's report of the deployed pipeline. */
 final class StatusEndpoints {
-  private static final String HTML = "text/html; charset=utf-8";
+  static final String HTML = "text/html; charset=utf-8";
 
   private record Analyzed(String fingerprint, Analysis analysis) {}
 
@@ -39,8 +39,11 @@ final class StatusEndpoints {
   /** The page is static, so it loads in every state of the cluster. */
   void sendPage(Request request) throws IOException {
     request.authorizeStatus();
-    String page = readResource("status.html").replace("/*SCRIPT*/", readResource("status.js"));
-    request.sendBytes(200, HTML, page.getBytes(UTF_8));
+    request.sendBytes(200, HTML, readPage().getBytes(UTF_8));
+  }
+
+  static String readPage() throws IOException {
+    return readResource("status.html").replace("/*SCRIPT*/", readResource("status.js"));
   }
 
   void sendReport(Request request) throws IOException {
@@ -51,11 +54,13 @@ final class StatusEndpoints {
 
   void sendStatus(Request request) throws IOException {
     request.authorizeStatus();
-    ClusterHealth health = healthCheck.queryHealth();
+    ClusterHealth health = healthCheck.queryCurrentHealth();
     ClusterStatus status = health.status();
     Deployment deployment = status == null ? null : status.deployment();
     request.sendJson(
-        200, LiveStatus.create(health, deployment == null ? null : getAnalysis(deployment)));
+        200,
+        LiveStatus.create(
+            health, deployment == null ? null : getAnalysis(deployment), request.getPrincipal()));
   }
 
   private synchronized Analysis getAnalysis(Deployment deployment) {

@@ -4,6 +4,7 @@ import io.sealflow.gateway.server.HttpExchange;
 import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.transport.Credential;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -12,7 +13,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -27,7 +30,7 @@ public final class StatusProxy implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(25);
   private static final String LOOPBACK = "127.0.0.1";
 
-  private final List<URI> gateways;
+  private final Map<String, URI> gateways;
   private final HttpClient client;
   private final Function<List<X509Certificate>, @Nullable String> refusalFinder;
   private final HttpServer server;
@@ -36,10 +39,11 @@ public final class StatusProxy implements AutoCloseable {
   /**
    * Starts listening on {@code port}, or on a free one if it is 0.
    *
+   * @param gateways by node name, in the order in which they are tried
    * @param refusalFinder returns why a gateway's certificates are refused, or null
    */
   public StatusProxy(
-      List<URI> gateways,
+      Map<String, URI> gateways,
       Credential credential,
       Function<List<X509Certificate>, @Nullable String> refusalFinder,
       int port)
@@ -75,8 +79,14 @@ public final class StatusProxy implements AutoCloseable {
       exchange.sendText(404, "text/plain", "only the status page is forwarded");
       return;
     }
-    String failure = "";
-    for (URI gateway : gateways) {
+    if (path.equals("/")) {
+      // Without a gateway, the page still opens, says so, and recovers by itself.
+      exchange.sendText(200, StatusEndpoints.HTML, StatusEndpoints.readPage());
+      return;
+    }
+    List<String> failures = new ArrayList<>();
+    for (Map.Entry<String, URI> entry : gateways.entrySet()) {
+      URI gateway = entry.getValue();
       try {
         HttpResponse<String> response =
             client.send(
@@ -90,10 +100,16 @@ public final class StatusProxy implements AutoCloseable {
         String type = response.headers().firstValue("Content-Type").orElse("text/plain");
         exchange.sendText(response.statusCode(), type, response.body());
         return;
+      } catch (ConnectException exception) {
+        failures.add(
+            "%s is not running at %s. Run 'sealflow cluster start --node %1$s' on its host."
+                .formatted(entry.getKey(), gateway.getAuthority()));
       } catch (IOException | InterruptedException exception) {
-        failure = gateway + ": " + exception;
+        failures.add(
+            "%s at %s: %s."
+                .formatted(entry.getKey(), gateway.getAuthority(), exception.getMessage()));
       }
     }
-    exchange.sendText(502, "text/plain", "no gateway answers; " + failure);
+    exchange.sendText(502, "text/plain", "no gateway answers. " + String.join(" ", failures));
   }
 }

@@ -6,16 +6,34 @@
  *   member_count: number, awaited_count: number, awaited: Producer[]}} OpenWindow
  * @typedef {{name: string, components: string[], lag_steps: number, stopped_stages: string[]}} Sink
  * @typedef {{name: string, events_per_second: number, closed_before: ?string, seal_lag_millis: ?number}} Source
+ * @typedef {{name: string, delay_millis: number, cores: number, memory_bytes: number, disk_bytes: number}} Load
+ * @typedef {{events_per_second: number, delay_millis: number, busy_share: number}} Sample
  * @typedef {{state: string, pipeline: ?string, problems: {kind: string, message: string}[],
  *   nodes: {name: string, state: string, zone: string, leader: boolean}[],
- *   sources: Source[], sinks: Sink[], open_windows: OpenWindow[]}} Status
+ *   sources: Source[], sinks: Sink[], open_windows: OpenWindow[], components: Load[], shards: Load[],
+ *   hot_keys: {key: string, component: string, shard: string, share: number}[],
+ *   history: {period_millis: number, samples: Sample[]}}} Status
  * @typedef {Node | string} Content
  */
 
 const REFRESH_DELAY_MILLIS = 1000;
-const MAX_STATUS_AGE_MILLIS = 4000;
+const MAX_STATUS_AGE_MILLIS = 6000;
 const REQUEST_TIMEOUT_MILLIS = 30000;
 const DURATION_UNITS = [['d', 86400000], ['h', 3600000], ['min', 60000]];
+const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
+const RANK_COUNT = 6;
+
+/**
+ * The sort keys of each measure. Delays that differ by less than a second are equal.
+ * @type {Object<string, (load: Load) => number[]>}
+ */
+const SORT_KEYS = {
+  delay: load => [Math.floor(load.delay_millis / 1000), load.cores],
+  cpu: load => [load.cores, load.memory_bytes],
+  state: load => [load.memory_bytes + load.disk_bytes, load.cores],
+};
+
+let selectedMeasure = 'delay';
 
 /** @type {?Status} */
 let lastStatus = null;
@@ -65,6 +83,48 @@ function formatDuration(millis) {
 
 /** @type {(rate: number) => string} */
 const formatRate = rate => Math.round(rate).toLocaleString('en-US');
+
+/** @type {(bytes: number) => string} */
+const formatBytes = bytes => bytes >= 2 ** 30 ? `${(bytes / 2 ** 30).toFixed(1)} GiB` : `${(bytes / 2 ** 20).toFixed(1)} MiB`;
+
+/** @type {(title: string, values: number[], formatValue: (value: number) => string) => HTMLElement} */
+function createPlot(title, values, formatValue) {
+  const max = Math.max(0, ...values);
+  const image = document.createElementNS(SVG_NAMESPACE, 'svg');
+  image.setAttribute('viewBox', `0 -5 ${Math.max(1, values.length - 1)} 110`);
+  image.setAttribute('preserveAspectRatio', 'none');
+  image.appendChild(document.createElementNS(SVG_NAMESPACE, 'polyline'))
+    .setAttribute('points', values.map((value, index) => `${index},${(100 - 100 * value / (max || 1)).toFixed(1)}`).join(' '));
+  return createElement('figure', {}, createElement('figcaption', {}, `${title}, up to ${formatValue(max)}`), image);
+}
+
+/** @type {(status: Status) => void} */
+function showPlots({history: {period_millis, samples}}) {
+  updateChildren(getElement('plots-title'), [`The last ${formatDuration(period_millis * samples.length)}`]);
+  updateChildren(getElement('plots'), [
+    createPlot('Events/s', samples.map(each => each.events_per_second), formatRate),
+    createPlot('Delay of the slowest shard', samples.map(each => each.delay_millis), formatDuration),
+    createPlot('Busiest node', samples.map(each => each.busy_share), share => `${Math.round(100 * share)}%`)]);
+}
+
+/** @type {(loads: Load[]) => HTMLElement[]} */
+function createRankedRows(loads) {
+  const getKeys = SORT_KEYS[selectedMeasure];
+  return loads.toSorted((first, second) => getKeys(second)[0] - getKeys(first)[0] || getKeys(second)[1] - getKeys(first)[1])
+    .slice(0, RANK_COUNT)
+    .map(({name, delay_millis, cores, memory_bytes, disk_bytes}) =>
+      createRow(false, name, formatDuration(delay_millis), cores.toFixed(2), formatBytes(memory_bytes), formatBytes(disk_bytes)));
+}
+
+/** @type {(status: Status) => void} */
+function showRankings({components, shards, hot_keys}) {
+  getElement('hot').hidden = hot_keys.length === 0;
+  updateChildren(getElement('hot-keys'), hot_keys.slice(0, RANK_COUNT).map(({key, component, shard, share}) =>
+    createRow(false, createElement('code', {}, key), component, shard, `about ${Math.round(100 * share)}%`)));
+  [...getElement('measures').children].forEach(button => button.setAttribute('aria-pressed', String(button.value === selectedMeasure)));
+  updateChildren(getElement('components'), createRankedRows(components));
+  updateChildren(getElement('shards'), createRankedRows(shards));
+}
 
 /** @type {(source: Source) => HTMLElement} */
 function createSourceRow({name, events_per_second, closed_before, seal_lag_millis}) {
@@ -145,6 +205,8 @@ function showStatus(status) {
   getElement('report').hidden = getElement('progress').hidden = pipeline === null;
   updateChildren(getElement('sources'), sources.map(createSourceRow));
   updateChildren(getElement('sinks'), sinks.map(sink => createSinkRow(sink, open_windows)));
+  showPlots(status);
+  showRankings(status);
   showWindows(status);
 }
 
@@ -152,6 +214,7 @@ function showStatus(status) {
 function showFailure(failure) {
   showState(failure ? 'unknown' : lastStatus.state);
   updateChildren(getElement('failure'), failure ? [failure] : []);
+  getElement('summary').hidden = failure !== '';
   getElement('live').classList.toggle('stale', failure !== '');
 }
 
@@ -172,5 +235,12 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_DELAY_MILLIS);
 }
 
-window.addEventListener('hashchange', () => lastStatus && showStatus(lastStatus));
+window.addEventListener('hashchange', () => {
+  if (lastStatus) showStatus(lastStatus);
+  if (getSelectedName() !== '') getElement('windows-title').scrollIntoView();
+});
+getElement('measures').addEventListener('click', ({target}) => {
+  selectedMeasure = target.value ?? selectedMeasure;
+  showRankings(lastStatus);
+});
 refreshStatus();

@@ -3,6 +3,7 @@ package io.sealflow.operators.keyed;
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Signature;
+import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayList;
@@ -55,6 +56,18 @@ public record Gate(List<Field> fields, List<int[]> inputColumns, List<Integer> r
       keys = keys.roundToMillis(index);
     }
     return keys;
+  }
+
+  /** Returns a JSON object. It omits the window fields that a sliding aggregate appends later. */
+  String formatKey(int input, Rows rows, int row) {
+    int absentIndex = rows.getColumnCount();
+    int[] columns =
+        Arrays.stream(inputColumns.get(input)).map(index -> Math.min(index, absentIndex)).toArray();
+    Rows key = rows.slice(row, row + 1).appendColumn(null).project(columns);
+    for (int index : roundedFields) {
+      key = key.roundToMillis(index);
+    }
+    return ErrorReporter.formatRow(getSchema(), key, 0);
   }
 
   /** Returns {@code keys} as rows of the first input whose other columns are absent. */

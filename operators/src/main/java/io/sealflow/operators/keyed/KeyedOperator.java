@@ -1,5 +1,6 @@
 package io.sealflow.operators.keyed;
 
+import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
@@ -8,6 +9,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +28,7 @@ public class KeyedOperator implements StatefulOperator {
   private final OperatorContext context;
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
+  private final KeySampler sampler = new KeySampler();
   private BooleanSupplier close = () -> true;
 
   /** Creates an operator. Errors show only {@code readColumns}, whatever else the rows carry. */
@@ -51,6 +54,7 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void process(int input, Rows rows) {
     context.selectInput(input);
+    sampler.addRows(rows.getRowCount(), row -> context.getGate().formatKey(input, rows, row));
     visitChunks(
         rows.retainColumns(readColumns.get(input)), chunk -> logic.processChunk(input, chunk));
   }
@@ -88,6 +92,9 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void mergePartials(Rows partials) {
     context.selectInput(0);
+    Gate gate = context.getGate();
+    sampler.addRows(
+        partials.getRowCount(), row -> ErrorReporter.formatRow(gate.getSchema(), partials, row));
     visitChunks(partials, logic::mergeChunk);
   }
 
@@ -124,6 +131,11 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void retractRows(Rows rows) {
     visitChunks(rows, logic::retractChunk);
+  }
+
+  @Override
+  public List<KeyShare> findHotKeys() {
+    return sampler.findHotKeys();
   }
 
   @Override

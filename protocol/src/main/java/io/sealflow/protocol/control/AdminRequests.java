@@ -166,7 +166,7 @@ public final class AdminRequests implements MessageCatalog {
 
   /** Asks any node directly, not through a call, for its {@link NodeStatus}. */
   @MessageType(id = 238, senders = Role.CONSUMER, allowsSinkReaders = true)
-  public record GetNodeStatus(long queryId) implements Message {}
+  public record GetNodeStatus(long queryId, boolean includesActivity) implements Message {}
 
   /**
    * The shard replicas and producer logs of one node.
@@ -181,7 +181,8 @@ public final class AdminRequests implements MessageCatalog {
       List<SourceLogStatus> sourceLogs,
       boolean isRepairing,
       Map<LogId, Double> eventRates,
-      long maxHeapBytes)
+      long maxHeapBytes,
+      ActivityRequests.NodeActivity activity)
       implements Message {}
 
   /**

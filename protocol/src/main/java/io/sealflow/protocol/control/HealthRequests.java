@@ -32,6 +32,7 @@ public final class HealthRequests implements MessageCatalog {
       STALL,
       OUTDATED_RULES,
       RULE_UPGRADE,
+      LAG,
       NODE_DOWN
     }
   }

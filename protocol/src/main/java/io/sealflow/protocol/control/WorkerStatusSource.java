@@ -6,6 +6,10 @@ import java.util.List;
 public interface WorkerStatusSource {
   List<ShardStatus> getShardStatuses();
 
+  default List<ActivityRequests.ComponentState> getComponentStates(boolean includesKeys) {
+    return List.of();
+  }
+
   /** Returns the replicas of the active version that have paused for the current replacement. */
   default List<BarrierStatus> getBarrierStatuses() {
     return List.of();

@@ -113,6 +113,11 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public List<KeyShare> findHotKeys(String component) {
+    return engine.findHotKeys(component);
+  }
+
+  @Override
   public Map<String, StateStatistics> getStateStatistics() {
     return engine.getStateStatistics();
   }

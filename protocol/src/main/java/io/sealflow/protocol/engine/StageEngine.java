@@ -161,6 +161,11 @@ public interface StageEngine extends AutoCloseable {
     return false;
   }
 
+  /** Returns the keys that have a large share of the latest rows of {@code component}. */
+  default List<KeyShare> findHotKeys(String component) {
+    return List.of();
+  }
+
   /** Returns the statistics of each component that has state. A shared table counts for one. */
   default Map<String, StateStatistics> getStateStatistics() {
     return Map.of();

@@ -1,0 +1,21 @@
+package io.sealflow.controller.activity;
+
+import io.sealflow.protocol.control.ActivityRequests.ShardActivity;
+import java.util.List;
+
+/**
+ * A shard whose output is late.
+ *
+ * @param replicas the one that completes a quorum, and then the slower ones
+ */
+record DelayedShard(List<Replica> replicas) {
+  record Replica(int nodeId, ShardActivity activity) {}
+
+  ShardActivity getActivity() {
+    return replicas.getFirst().activity();
+  }
+
+  long getDelayMillis() {
+    return getActivity().delayMillis();
+  }
+}

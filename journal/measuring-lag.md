@@ -1,0 +1,26 @@
+# Measuring lag
+
+**Problem.** `cluster status` said "healthy" at 74 s of growing lateness, because its alarms detected only the absence of progress. It counted lag in steps, which have no fixed length, and a stage without seals had no lag at all.
+A rolling restart that waited for `live` delayed outputs by 7 to 14 s.
+
+| Measure of a shard's delay | Result |
+|---|---|
+| The clock minus the sealed time of its last step | Rejected. It includes the producers' lateness, and a backfill of last year would be a year late |
+| Steps behind, times the usual interval | Rejected. The interval ranges from milliseconds to minutes |
+| The time for which a feed has not reached the end of its logs | Rejected. A constant lag of 2 s would grow without bound |
+| The sum of its offsets against the sum of the ends, on the leader | Rejected. One blocked log of 120 shows as 1/120 of its delay |
+| The age, by the worker's own monotonic clock, of the oldest position that it knows and has not reached | Built |
+
+Steps are such positions for free. For a stage without steps, a worker asks the leader for the ends of its inputs every 2 s, in the call that reports its delayed replicas. The leader already has those ends.
+`TimedTargets` keeps 256 positions and drops the one whose loss changes a delay by the least fraction, so delays from 2 s to 3 hours are within 10%. The same class gives a subscription's lag.
+
+A restarted worker does not know the age of its backlog, so its delay starts at 0. `catching_up` therefore also requires that it has passed the first position that it learned. A fixed wait instead would have made every start slower.
+
+A shard's delay is that of its second fastest live replica. One slow replica is no problem, since it delays no output. The threshold is a delay, not a trend: a cluster that is a minute behind and catching up is not healthy either.
+
+**CPU by component** is not measured. Timing each operator call costs two clock reads for each batch and task on the hot path, and shards are what an operator can add. Components show their stage's figures.
+
+**Hot keys** are sampled in `KeyedOperator` at random distances, because a fixed stride misses a periodic key or finds only it. Formatting a key takes about 2 µs by estimate, so the distance grows to 16,384 rows.
+A counting sketch would touch every row. Behind partial aggregation the samples are partial rows, which is what the worker pays for.
+
+**An idle source** blocked a join without an alarm, because none of its producers was behind another. The rule compares the *advance* of two sources of one stage, since a constant distance between them is normal.
