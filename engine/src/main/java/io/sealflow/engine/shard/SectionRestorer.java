@@ -51,19 +51,24 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
   /**
    * Where a snapshot comes from.
    *
-   * @param isOwnShard whether a replica of this shard wrote it. The spill files are then this
-   *     engine's own
    * @param isRestored tests the name of a component
    * @param convertRows gives waiting and held rows the values of the present rules
    */
   record Origin(
       ShardRange keys,
       Disk spillDirectory,
-      boolean isOwnShard,
+      FileRestorer.Mode mode,
       Predicate<String> isRestored,
       UnaryOperator<Batch> convertRows) {
-    Origin(ShardRange keys, Disk spillDirectory, boolean isOwnShard, Predicate<String> isRestored) {
-      this(keys, spillDirectory, isOwnShard, isRestored, UnaryOperator.identity());
+    /** Returns the origin of a snapshot that a replica of this shard has written. */
+    static Origin ofOwnShard(ShardRange keys, Disk spillDirectory, Predicate<String> isRestored) {
+      return new Origin(
+          keys, spillDirectory, FileRestorer.Mode.OWN, isRestored, UnaryOperator.identity());
+    }
+
+    /** Returns whether the spill files are this engine's own. */
+    boolean isOwnShard() {
+      return mode == FileRestorer.Mode.OWN;
     }
   }
 
@@ -111,8 +116,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
 
   @Override
   public SnapshotFormat.TableReader openTable(StoredTable stored) {
-    return openTable(
-        stored, origin.isOwnShard() ? FileRestorer.Mode.OWN : FileRestorer.Mode.INHERITED);
+    return openTable(stored, origin.mode());
   }
 
   SnapshotFormat.TableReader openTable(StoredTable stored, FileRestorer.Mode mode) {

@@ -5,6 +5,7 @@ import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotEncoder;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.model.Source;
+import io.sealflow.operators.state.FileRestorer;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.StateCache;
@@ -105,7 +106,7 @@ final class ShardSnapshots {
 
   SlicedIo readSnapshot(DataInput input, OlderSnapshots olderSnapshots) throws IOException {
     SectionRestorer restorer =
-        createRestorer(new SectionRestorer.Origin(keys, spillDirectory, true, _ -> true));
+        createRestorer(SectionRestorer.Origin.ofOwnShard(keys, spillDirectory, _ -> true));
     int version = input.readInt();
     if (!SnapshotFormat.isReadable(version)) {
       return olderSnapshots
@@ -142,7 +143,9 @@ final class ShardSnapshots {
                   new SectionRestorer.Origin(
                       header.keys(),
                       snapshot.spillDirectory(),
-                      false,
+                      inherited.isSamePlan()
+                          ? FileRestorer.Mode.RESHARDED
+                          : FileRestorer.Mode.INHERITED,
                       inherited::isRestored,
                       hasNegativeZeroKeys
                           ? ZeroKeyMerger::normalizeZeros
@@ -176,7 +179,7 @@ final class ShardSnapshots {
     SnapshotFormat.readHeader(input, version);
     SectionRestorer restorer =
         createRestorer(
-            new SectionRestorer.Origin(keys, spillDirectory, true, components::contains));
+            SectionRestorer.Origin.ofOwnShard(keys, spillDirectory, components::contains));
     return SnapshotFormat.readContents(input, version, new DiscardingReader(restorer, runners));
   }
 

@@ -21,7 +21,7 @@ final class StateFileReader extends InputStream {
 
   private final Disk directory;
   private final StoredFile stateFile;
-  private final ByteBuffer block;
+  private ByteBuffer block = ByteBuffer.allocate(0);
   private final CRC32C checksum = new CRC32C();
 
   private final List<Long> blockChecksums = new ArrayList<>();
@@ -32,7 +32,6 @@ final class StateFileReader extends InputStream {
   private StateFileReader(Disk directory, StoredFile stateFile) {
     this.directory = directory;
     this.stateFile = stateFile;
-    block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes()));
   }
 
   /** Returns the slices of both passes, which throw {@link CorruptFileException} on a mismatch. */
@@ -52,13 +51,16 @@ final class StateFileReader extends InputStream {
     if ((int) checksum.getValue() != stateFile.checksum()) {
       throw new CorruptFileException(stateFile.name(), 0);
     }
+    releaseFinishedBlock();
     position = 0;
-
     return true;
   }
 
   /** Returns the checksum of the block. */
   private long loadBlock() {
+    if (block.capacity() == 0) {
+      block = ByteBuffer.allocate((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes()));
+    }
     block.clear().limit((int) Math.min(BLOCK_BYTES, stateFile.sizeBytes() - position));
     try (DiskFile file = directory.openFile(stateFile.name())) {
       file.read(position, block);
@@ -70,6 +72,13 @@ final class StateFileReader extends InputStream {
     blockChecksum.update(block.array(), 0, block.limit());
     position += block.limit();
     return blockChecksum.getValue();
+  }
+
+  /** A merge of many shards has all their files open, but reads one at a time. */
+  private void releaseFinishedBlock() {
+    if (position == stateFile.sizeBytes() && !block.hasRemaining()) {
+      block = ByteBuffer.allocate(0);
+    }
   }
 
   /** Returns false at the end of the file. */
@@ -106,7 +115,9 @@ final class StateFileReader extends InputStream {
 
   @Override
   public int read() {
-    return fillBlock() ? block.get() & 0xFF : -1;
+    int value = fillBlock() ? block.get() & 0xFF : -1;
+    releaseFinishedBlock();
+    return value;
   }
 
   @Override
@@ -116,6 +127,7 @@ final class StateFileReader extends InputStream {
     }
     int count = Math.min(length, block.remaining());
     block.get(bytes, offset, count);
+    releaseFinishedBlock();
     return count;
   }
 }

@@ -19,6 +19,14 @@ public final class ReshardingParticipant {
   /** A flush only shortens the pause, so one that makes no headway is not awaited for longer. */
   private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
 
+  /** A snapshot writes this much state in a few milliseconds. */
+  private static final long MIN_FLUSHED_BYTES = 8 << 20;
+
+  /**
+   * Active keys change again, so a flush ends when the changed state has not fallen for this long.
+   */
+  private static final Duration FLUSH_STALL_TIME = Duration.ofSeconds(1);
+
   /** A running replica. */
   public interface Target extends BarrierParticipant.Target {
     boolean isAtBoundary();
@@ -33,6 +41,10 @@ public final class ReshardingParticipant {
 
     /** The first checkpoint that begins after the flush; 0 before that has ended. */
     long flushCheckpointNumber;
+
+    // The least changed state so far, and the time into the phase at which it was reached.
+    long minDirtyBytes = Long.MAX_VALUE;
+    Duration minDirtyTime = Duration.ZERO;
 
     boolean isFlushed;
     boolean hasBarrier;
@@ -86,6 +98,7 @@ public final class ReshardingParticipant {
         context.hasCorrection()
             ? null
             : Resharding.findRunning(context.metadata(), context.id().stage());
+    target.getEngine().setHandoverPending(running != null);
     boolean hasChanged = false;
     if (attempt != null && (running == null || running.attemptId() != attempt.record.attemptId())) {
       attempt = null;
@@ -126,6 +139,9 @@ public final class ReshardingParticipant {
 
   private void advanceFlush(Attempt current, Duration elapsed) {
     if (current.flushCheckpointNumber == 0) {
+      if (elapsed.compareTo(FLUSH_TIMEOUT) <= 0 && isWritingState(current, elapsed)) {
+        return;
+      }
       current.flushCheckpointNumber = checkpointer.getStartedCount() + 1;
     }
     current.isFlushed |=
@@ -137,6 +153,16 @@ public final class ReshardingParticipant {
       checkpointer.expediteCheckpoint(List.of());
       context.listener().onReady();
     }
+  }
+
+  private boolean isWritingState(Attempt current, Duration elapsed) {
+    long dirtyBytes = target.getEngine().getDirtyBytes();
+    if (dirtyBytes < current.minDirtyBytes - MIN_FLUSHED_BYTES) {
+      current.minDirtyBytes = dirtyBytes;
+      current.minDirtyTime = elapsed;
+    }
+    return dirtyBytes > MIN_FLUSHED_BYTES
+        && elapsed.minus(current.minDirtyTime).compareTo(FLUSH_STALL_TIME) < 0;
   }
 
   /** A shard that inherits an order ends with its input log, and needs no barrier of its own. */
