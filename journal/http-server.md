@@ -25,6 +25,9 @@ Each cell is the range of the last three rounds' medians, with the gateway's CPU
 Three changes were measured only together. The socket is read up to a bound instead of on each demand, which had cost two thread switches for each part. A small response is one write that nobody awaits.
 And a session remembers its principal and its acceptance until the revocations change; each part of a body had parsed the certificate's name again.
 
+An upload still takes twice the CPU time of the JDK's server, for a cause that was not profiled. One run of single-key lookups, with 48 connections in a closed loop at a load average above 40, gave 16,000 to 26,000 a second at about 90 µs of the gateway's CPU time each.
+Its two I/O threads were the busiest, at 58% each. The checks of the credential were under 3% of the Java samples.
+
 **Cost.** A client that shuts down its sending side before the answer counts as disconnected.
 
 **Tests.** `HttpServerTest`; the tests of the gateway are unchanged.
