@@ -21,6 +21,7 @@ import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.store.HashRange;
 import java.io.ByteArrayInputStream;
@@ -28,6 +29,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -177,6 +179,31 @@ class StoredStateTest {
       assertThat(child.table().getPartitionCount())
           .isEqualTo(IntStream.range(0, keys.rowCount()).filter(slots::isPresent).count());
     }
+  }
+
+  /** A lane is rebuilt while the others have free slots in the pages that all lanes share. */
+  @Test
+  void cacheThatShrinksAfterEvictionsInPlaceKeepsEveryPartition() {
+    MemoryPool pool = new MemoryPool(4 << 20);
+    NamedTable named = createTable();
+    MemoryBudget budget = new MemoryBudget(pool, 4 << 20, () -> Long.MAX_VALUE);
+    StateCache cache = TestTables.createCache(List.of(named), TestDisks.createDisk(), budget);
+    long[] keys = new Random(1).longs(300_000).toArray();
+    // One key stays in each of the first pages.
+    long[] activeKeys = IntStream.range(0, 32).mapToLong(page -> keys[512 * page]).toArray();
+    for (int from = 0; from < keys.length; from += 1000) {
+      Column added = Column.of(FieldType.INT64, Arrays.copyOfRange(keys, from, from + 1000));
+      named.table().findOrInsert(Batch.of(1000, added));
+      named.table().find(Batch.of(32, Column.of(FieldType.INT64, activeKeys)));
+      cache.updateReservation();
+      if (pool.getFreeBytes() < 0 && pool.getReservationCount() == 0) {
+        pool.openReservation().setBytes(1 << 19);
+        assertThat(cache.evictExcess()).isTrue();
+      }
+    }
+    long[] visitedCount = {0};
+    named.table().visitPartitions((slots, _) -> visitedCount[0] += slots.getCount());
+    assertThat(visitedCount[0]).isEqualTo(keys.length);
   }
 
   private static NamedTable createTable() {

@@ -278,6 +278,7 @@ final class WindowTable {
     store.copyToSnapshot(oldSlots, oldSlots.length);
     BitSet oldPages = new BitSet();
     indexes[lane].pages.forEach(oldPages::set);
+    BitSet sharedPages = new BitSet();
     addEvictedSlots(indexes[lane], -indexes[lane].evictedCount);
     indexes[lane] =
         KeyIndex.createFor(
@@ -288,18 +289,44 @@ final class WindowTable {
     for (int slot : oldSlots) {
       denseKeys.setSlot(store.getPage(slot)[store.getOffset(slot)], SlotStore.NO_SLOT);
       store.clearSlot(slot);
-      oldPages.set(slot >>> store.pageShift);
+      sharedPages.set(slot >>> store.pageShift);
+    }
+    // A page from before the division into lanes has slots of other lanes too.
+    sharedPages.andNot(oldPages);
+    sharedPages.stream()
+        .filter(page -> !store.isPageEmpty(page))
+        .boxed()
+        .toList()
+        .forEach(sharedPages::clear);
+    if (!sharedPages.isEmpty()) {
+      Arrays.stream(indexes).forEach(index -> unlinkFreeSlots(index, sharedPages));
     }
     int keptPageCount = 0;
     for (int page : Arrays.copyOf(pages, pageCount)) {
-      // A page from before the division into lanes has slots of other lanes too.
-      if (oldPages.get(page) && store.isPageEmpty(page)) {
+      if (oldPages.get(page) || sharedPages.get(page)) {
         store.freePage(page);
       } else {
         pages[keptPageCount++] = page;
       }
     }
     pageCount = keptPageCount;
+  }
+
+  /** Removes the slots of {@code freedPages} from the free list of {@code index}. */
+  private void unlinkFreeSlots(KeyIndex index, BitSet freedPages) {
+    int slot = index.freeSlot;
+    index.freeSlot = SlotStore.NO_SLOT;
+    while (slot != SlotStore.NO_SLOT) {
+      long[] page = store.getPage(slot);
+      int nextSlot = (int) page[store.getOffset(slot)];
+      if (freedPages.get(slot >>> store.pageShift)) {
+        addEvictedSlots(index, -Math.min(1, index.evictedCount));
+      } else {
+        page[store.getOffset(slot)] = index.freeSlot;
+        index.freeSlot = slot;
+      }
+      slot = nextSlot;
+    }
   }
 
   /** Inserts copies of {@code oldSlots}, whose keys must be absent. */
