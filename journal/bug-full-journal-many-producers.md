@@ -15,9 +15,12 @@ Each row counts the failures among those seven seeds and one more. A change of t
 | The writer repeats refused entries as soon as credit returns, instead of after its backoff of up to 2 s. Measured together with the next row | |
 | **The budget counted each log's stored state,** about 8 KB of retry digests. For 43 logs that alone exceeded the budget, so the journal never regained credit, even without any entry. The budget now omits it; the disk's reserve still applies | 4 |
 | Wrong guess: the truncation cycle is the limit. Checkpoints, reports and truncations every 200 ms (not kept) | 5 without the previous row, 3 with it |
-| The scenario's budget grows with its producers, as the other scenarios' does for 5 | 0 |
+| The scenario's budget grows with its producers (not kept) | 0, but 2 of all 100 |
+| **The first writers took all that a truncation freed.** In one trace, three to five logs advanced by 700 operations each, while the member that every window waited for got six entries. For 10 s after the journal was full, each active log now gets an equal part | 2. With that budget, the backlog then waited for a worker that may have 128 rows pending |
+| The original budget, and the scenario's producers divide the bursts of 5 | 0 |
 
 ## Why the scenario changed
 
-With all fixes, one traced seed still offered about five times what its journals could pass. Its outputs are truncated only behind two consumers that commit at random, so each budget takes
-seconds to pass, whatever the cluster does. The input continues while the test waits, so a fixed timeout cannot hold. The workload, the faults, the timeouts and the seeds are unchanged.
+With the first three fixes, one traced seed still offered about five times what its journals could pass. Its outputs are truncated only behind two consumers that commit at random, so each budget takes
+seconds to pass, whatever the cluster does. The input continues while the test waits, so a fixed timeout cannot hold. An overloaded seed's bursts now total as many rows as in the other scenarios.
+The budget, the rate of requests, the faults, the timeouts and the seeds are unchanged.

@@ -9,14 +9,23 @@ import java.util.List;
  * log has credit only while it retains less than its share of the reserve. No log can therefore
  * starve another: input is truncated only once its output is written, and a window closes only once
  * every producer has written.
+ *
+ * <p>For a while after the journal was full, a producer's log gets only an equal part of the
+ * budget. Otherwise the first writers would take all that a truncation frees, for events that wait
+ * for those of the others.
  */
 final class CreditPolicy {
+  /** Ten seconds of maintenance periods, which include a truncation. */
+  private static final int CONTENTION_PERIOD_COUNT = 100;
+
   private final long reserveBytes;
   private long budgetHeadroomBytes;
   private long diskHeadroomBytes;
   private int logCount;
   private long sourceShareBytes;
   private long outputShareBytes;
+  private long equalPartBytes;
+  private int remainingContentionPeriods;
 
   CreditPolicy(long reserveBytes) {
     this.reserveBytes = reserveBytes;
@@ -34,9 +43,14 @@ final class CreditPolicy {
     logCount = indexes.size();
     long sourceLogCount = 0;
     long outputBytes = 0;
+    long activeLogCount = 0;
+    long sourceEntryBytes = 0;
     for (LogIndex index : indexes) {
       if (isSource(index.log)) {
         sourceLogCount++;
+        long entryBytes = index.getLiveBytes() - index.getStateBytes();
+        sourceEntryBytes += entryBytes;
+        activeLogCount += entryBytes > 0 ? 1 : 0;
       } else {
         outputBytes += index.getLiveBytes();
       }
@@ -44,6 +58,22 @@ final class CreditPolicy {
     sourceShareBytes = reserveBytes / 8 / Math.max(1, sourceLogCount);
     // A backlog drains at one share for each truncation, so busy outputs use what others leave.
     outputShareBytes = Math.max(reserveBytes / 16, (reserveBytes - outputBytes) / 2);
+    equalPartBytes =
+        activeLogCount < 2
+            ? Long.MAX_VALUE
+            : (sourceEntryBytes + budgetHeadroomBytes) / activeLogCount;
+    if (budgetHeadroomBytes <= 0) {
+      remainingContentionPeriods = CONTENTION_PERIOD_COUNT;
+    }
+  }
+
+  void countPeriod() {
+    remainingContentionPeriods = Math.max(0, remainingContentionPeriods - 1);
+  }
+
+  /** Returns the size up to which {@code log} may use the headroom. */
+  long getPartBytes(LogId log) {
+    return remainingContentionPeriods > 0 && isSource(log) ? equalPartBytes : Long.MAX_VALUE;
   }
 
   /** Returns whether any space is left after {@code writtenBytes} since the measurement. */

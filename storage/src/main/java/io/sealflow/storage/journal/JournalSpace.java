@@ -56,7 +56,7 @@ final class JournalSpace {
   }
 
   boolean hasCredit(LogId log, long offset) {
-    return hasCredit()
+    return (hasCredit() && isWithinPart(log, offset))
         || (committer.getQueuedBytes() < MAX_QUEUED_BYTES
             && retainsLess(
                 log, offset, creditPolicy.getCreditShareBytes(log, getUnmeasuredBytes())));
@@ -65,7 +65,7 @@ final class JournalSpace {
   boolean isFull(LogId log, long offset) {
     long writtenBytes = getUnmeasuredBytes();
     return committer.getQueuedBytes() > 2 * MAX_QUEUED_BYTES
-        || !(creditPolicy.acceptsAnyLog(writtenBytes)
+        || !((creditPolicy.acceptsAnyLog(writtenBytes) && isWithinPart(log, offset))
             || retainsLess(log, offset, creditPolicy.getStorageShareBytes(log, writtenBytes)));
   }
 
@@ -80,6 +80,7 @@ final class JournalSpace {
 
   /** Measures again, unless the journal has credit and has written nothing meanwhile. */
   void refreshUsage() {
+    creditPolicy.countPeriod();
     if (getUnmeasuredBytes() != 0 || !hasCredit()) {
       measureUsage();
     }
@@ -109,6 +110,11 @@ final class JournalSpace {
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
         availableBytes,
         indexes.getValues());
+  }
+
+  private boolean isWithinPart(LogId log, long offset) {
+    long partBytes = creditPolicy.getPartBytes(log);
+    return partBytes == Long.MAX_VALUE || retainsLess(log, offset, partBytes);
   }
 
   private boolean retainsLess(LogId log, long offset, long limitBytes) {

@@ -70,6 +70,25 @@ class CreditPolicyTest {
   }
 
   @Test
+  void dividesTheSpaceThatATruncationFreesAmongTheProducers() {
+    for (int index = 1; index <= 3; index++) {
+      journal.append(SOURCE.getLog(index), 0, 0, new LogEntry.Rows(new byte[ENTRY_BYTES]));
+    }
+    exceedBudget(SOURCE.getLog(0));
+    journal.dropPrefix(SOURCE.getLog(0), journal.getEndOffset(SOURCE.getLog(0)));
+    simulation.runFor(Duration.ofSeconds(4));
+
+    for (int index = 1; index <= 3; index++) {
+      LogId log = SOURCE.getLog(index);
+      for (long offset = 1; !journal.isFull(log, offset); offset++) {
+        journal.append(log, offset, 0, new LogEntry.Rows(new byte[ENTRY_BYTES]));
+      }
+      assertThat(journal.getEndOffset(log) * ENTRY_BYTES)
+          .isBetween(BUDGET_BYTES / 6, BUDGET_BYTES / 3);
+    }
+  }
+
+  @Test
   void countsNoAttachmentTowardTheBudget() {
     for (int index = 0; index < 200; index++) {
       journal.setAttachment(SOURCE.getLog(index), new byte[(int) BUDGET_BYTES / 100]);

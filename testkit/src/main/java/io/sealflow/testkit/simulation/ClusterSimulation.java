@@ -61,7 +61,7 @@ final class ClusterSimulation {
     boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
     cluster =
         new SimulatedCluster(
-            simulation, pipelines, isOverloaded ? inputs.size() : 0, this::observeMetadata);
+            simulation, pipelines, isOverloaded, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
     checker = new DeliveryChecker(pipeline, inputs);
     faults = new FaultInjector(simulation, cluster, workload);

@@ -38,12 +38,6 @@ final class SimulatedCluster {
   private static final double CACHE_MISS_PROBABILITY = 0.2;
   private static final Duration MAX_TASK_DELAY = Duration.ofMillis(5);
 
-  /**
-   * A full journal passes one budget for each truncation. With less space for each producer, their
-   * backlog would grow faster than any cluster could drain it.
-   */
-  private static final int PRODUCERS_PER_BUDGET = 5;
-
   private final Simulation simulation;
   private final List<NodeSpec> specs = new ArrayList<>();
   private final InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(CONTROLLER_COUNT);
@@ -58,14 +52,13 @@ final class SimulatedCluster {
   /**
    * Starts a random layout.
    *
-   * @param overloadedProducerCount unless 0, gives the journals a budget that this many producers
-   *     can exhaust
+   * @param isOverloaded gives the journals a budget that the workload can exhaust
    * @param onMetadataChange sees every change on every node
    */
   SimulatedCluster(
       Simulation simulation,
       CompiledPipeline.Compiler compiler,
-      int overloadedProducerCount,
+      boolean isOverloaded,
       BiConsumer<ClusterMetadata, MetadataChange> onMetadataChange) {
     this.simulation = simulation;
     RandomGenerator random = simulation.getRandom();
@@ -87,11 +80,9 @@ final class SimulatedCluster {
             1 << random.nextInt(5, 16),
             JournalSettings.SMALL.reserveBytes() / 2);
     journalSettings =
-        overloadedProducerCount > 0
+        isOverloaded
             ? JournalSettings.SMALL.withBudgetBytes(
-                random.nextInt(5, 10)
-                    * (long) JournalSettings.SMALL.fileBytes()
-                    * Math.max(1, overloadedProducerCount / PRODUCERS_PER_BUDGET))
+                random.nextInt(5, 10) * (long) JournalSettings.SMALL.fileBytes())
             : JournalSettings.SMALL;
     // One seed in three has the long periods and the early passes of a wide cluster.
     int peersPerTick = simulation.getSeed() % 3 == 0 ? 1 : FeedServer.DEFAULT_PEERS_PER_TICK;

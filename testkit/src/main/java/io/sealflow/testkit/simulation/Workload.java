@@ -21,6 +21,12 @@ final class Workload {
   private static final Logger LOGGER = LoggerFactory.getLogger(Workload.class);
   private static final long EVENT_IDS_PER_PRODUCER = 1_000_000;
 
+  /**
+   * More producers divide the bursts of this many. Otherwise their backlog would grow faster than
+   * the smallest journals and workers could ever drain it.
+   */
+  private static final int BURSTING_PRODUCER_COUNT = 5;
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
@@ -53,7 +59,7 @@ final class Workload {
             .toList();
     eventTimeLagMillis = random.nextBoolean() ? 0 : Duration.ofHours(1).toMillis();
     meanGapMillis = random.nextInt(30, 200);
-    burstRowCount = isOverloaded ? 1000 : 40;
+    burstRowCount = isOverloaded ? 1000 / Math.max(1, inputs.size() / BURSTING_PRODUCER_COUNT) : 40;
   }
 
   /**
