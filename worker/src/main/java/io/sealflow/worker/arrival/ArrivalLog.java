@@ -415,9 +415,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   void onWriterFrontier(WriterFrontier message) {
     if (!isStopped && writer == null && !owner.isLeading(context)) {
       Frontier frontier = message.frontier();
-      if (frontier == null || !message.hasCredit() || !backlogOrder.isFollowing() || isLagging()) {
+      if (frontier == null || !backlogOrder.isFollowing() || isLagging()) {
         slowWriter.reset();
-      } else if (slowWriter.addSample(frontier, driver::getCompletedFrontier)) {
+      } else if (slowWriter.addSample(frontier, message.hasCredit(), driver::getCompletedFrontier)) {
         election.takeOver();
       }
       backlogOrder.followWriter(frontier);
