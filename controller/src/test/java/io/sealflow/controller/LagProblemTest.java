@@ -168,7 +168,8 @@ class LagProblemTest {
         null,
         null,
         null,
-        List.of(RecordEnd.ofUnknownPrefix(second)));
+        List.of(RecordEnd.ofUnknownPrefix(second)),
+        false);
   }
 
   private void commitSubscription(long offset) {

@@ -356,7 +356,8 @@ final class SimulatedControlPlane {
         status.poisonStop(),
         status.alarm(),
         status.cuts(),
-        status.recordEnds());
+        status.recordEnds(),
+        status.isDelayingOutput());
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

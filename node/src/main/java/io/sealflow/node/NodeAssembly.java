@@ -179,22 +179,27 @@ public final class NodeAssembly {
       ingest = new IngestRole(context, getMetadata(), agent.getControllerClient(), journal);
       agent.setProgressProvider(ingest);
       agent.setEventRates(ingest::getEventRates);
-      agent.setIngestLoadSource(ingest::pollLoad);
     }
     if (hasRole(NodeRole.WORKER) || hasRole(NodeRole.SEQUENCER)) {
       worker = startFeedReaders();
     }
     if (journal != null) {
-      new FeedServer(
-          context,
-          new StoredLogs(
+      FeedServer server =
+          new FeedServer(
               context,
+              new StoredLogs(
+                  context,
+                  getMetadata(),
+                  Stream.<CommittedLogs>of(worker, ingest).filter(Objects::nonNull).toList()),
+              this::getPipeline,
               getMetadata(),
-              Stream.<CommittedLogs>of(worker, ingest).filter(Objects::nonNull).toList()),
-          this::getPipeline,
-          getMetadata(),
-          configuration.peersPerTick(),
-          configuration.backgroundExecutor());
+              configuration.peersPerTick(),
+              configuration.backgroundExecutor());
+      if (ingest != null) {
+        IngestRole role = ingest;
+        agent.setIngestLoadSource(
+            () -> role.pollLoad().withDelayedReaders(server.isDelayingReaders()));
+      }
     }
   }
 

@@ -214,6 +214,40 @@ class CatchUpTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"ARRIVAL", "SEAL", "ORDER", "INHERITED_ORDER"})
+  void outputsStayCurrentWhileEachZoneHasASlowIngestNode(Job job) {
+    layout = new ClusterLayout(3, 9, 3);
+    startJob(job);
+    runLoad(CAPACITY / 2, 2);
+    for (int index : List.of(0, 4, 8)) {
+      getNodes(NodeRole.INGEST).get(index).setCpuSpeed(0.06);
+    }
+    runLoad(CAPACITY / 2, 5);
+
+    for (int second = 0; second < 15; second++) {
+      runLoad(CAPACITY / 2, 1);
+      assertThat(sentCount - getDeliveredCount()).isLessThanOrEqualTo(CAPACITY / 2);
+    }
+    assertCurrent();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void aShardWithTwoSlowWorkersMovesAndIsCurrentWithinHalfAMinute(Job job) {
+    layout = new ClusterLayout(3, 3, 6);
+    startJob(job);
+    int rate = CAPACITY / 4;
+    runLoad(rate, 12);
+    getNodes(NodeRole.WORKER).subList(0, 2).forEach(node -> node.setCpuSpeed(0.05));
+    runLoad(rate, 5);
+    assertThat(sentCount - getDeliveredCount()).isGreaterThan(2L * rate);
+
+    runLoad(rate, 25);
+
+    assertCurrent();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void writerThatSlowsDownWhileItsStandbysFollowItIsReplaced(int workerIndex) {
     startJob(Job.ARRIVAL);

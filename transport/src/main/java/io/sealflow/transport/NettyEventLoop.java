@@ -33,6 +33,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Sleeping and waking up cost more CPU time than polling for this long. */
   private static final long MIN_SLEEP_NANOS = 30_000;
 
+  /** A selector rounds its timeout up to milliseconds. */
+  private static final long WAKEUP_TOLERANCE_NANOS = 1_100_000;
+
   // Special arguments of ManualIoEventLoop.run.
   private static final long NO_WAIT = -1;
   private static final long NO_TIMEOUT = 0;
@@ -48,6 +51,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private long timerCount;
   private long idleNanos;
   private long waitStartNanos;
+  private long maxIdleNanos;
   private boolean isWaiting;
 
   /**
@@ -130,7 +134,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   void endWait() {
     if (isWaiting) {
       isWaiting = false;
-      idleNanos += getMonotonicNanos() - waitStartNanos;
+      // The time beyond the timeout was withheld by the operating system.
+      idleNanos += Math.min(getMonotonicNanos() - waitStartNanos, maxIdleNanos);
     }
   }
 
@@ -150,8 +155,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     while (!netty.isTerminated()) {
       isWaiting = true;
       waitStartNanos = getMonotonicNanos();
+      long waitNanos = getWaitNanos();
+      maxIdleNanos =
+          waitNanos == NO_TIMEOUT
+              ? Long.MAX_VALUE
+              : Math.max(0, waitNanos) + WAKEUP_TOLERANCE_NANOS;
       try {
-        netty.run(getWaitNanos());
+        netty.run(waitNanos);
       } catch (Throwable failure) {
         onFailure.accept(failure);
       }

@@ -43,6 +43,7 @@ final class ShardReport {
   private int diskWaitTickCount;
 
   private boolean isOutOfStateMemory;
+  private boolean isDelayingOutput;
   private boolean hasWarnedOfStateMemory;
   private long downloadCount;
 
@@ -98,6 +99,10 @@ final class ShardReport {
         rebuildWorkCount++;
       }
     }
+  }
+
+  void setDelayingOutput(boolean isDelaying) {
+    isDelayingOutput = isDelaying;
   }
 
   void recordDownload() {
@@ -163,7 +168,8 @@ final class ShardReport {
             ? running.replica().getOutputPositions().stream()
                 .map(OutputPosition::getRecordEndOrDefault)
                 .toList()
-            : List.of());
+            : List.of(),
+        isDelayingOutput && state instanceof Running);
   }
 
   Stream<ComponentState> getComponentStates(boolean includesKeys) {

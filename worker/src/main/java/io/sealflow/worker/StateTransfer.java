@@ -8,6 +8,7 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.progress.InputPosition;
+import io.sealflow.worker.progress.LagTrend;
 import io.sealflow.worker.progress.ProgressMessages.CheckpointOffer;
 import io.sealflow.worker.progress.ProgressMessages.ReplicaProgress;
 import io.sealflow.worker.progress.ReplicaLag;
@@ -66,6 +67,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final ShardReport report;
   private final Owner owner;
   private final CheckpointServer server;
+  private final LagTrend trend = new LagTrend();
   private final ReplicaLag lag = new ReplicaLag();
   private final Queue<Long> recentLastSteps = new ArrayDeque<>();
   private long copyWaitTickCount;
@@ -109,6 +111,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     lag.removeStalePeers(context.getPeerNodes(), getNowNanos());
     if (owner.getState() instanceof Running running) {
       updateUnmatchedRowLimit(running);
+      InputPosition position = getPosition();
+      trend.update(position, lag.findCurrentPeerPosition(), getNowNanos());
+      report.setDelayingOutput(trend.isFallingBehind() && lag.isNeededForQuorum(position));
     }
     CheckpointDownload download = owner.getState().download();
     if (download != null) {

@@ -70,6 +70,7 @@ final class ShardReporter {
         status.poisonStop(),
         status.alarm(),
         hasProgress ? status.cuts() : null,
-        hasProgress ? status.recordEnds() : List.of());
+        hasProgress ? status.recordEnds() : List.of(),
+        status.isDelayingOutput());
   }
 }

@@ -53,15 +53,28 @@ public final class NodeLoads {
     return getMedian(nodeId, window, NodeLoad::busyShare);
   }
 
-  /** Returns the greater of the busy share and the load that the wait for the disk implies. */
+  /**
+   * Returns the greater of the busy share and the load that the wait for the disk implies. A node
+   * that delays its readers is saturated, whichever of its threads or devices is the cause.
+   */
   public double getIngestLoad(int nodeId, Duration window) {
     return getMedian(
         nodeId,
         window,
         load ->
             Math.max(
-                load.busyShare(),
+                load.ingest().isDelayingReaders() ? 1 : load.busyShare(),
                 (double) load.ingest().acknowledgementNanos() / FULL_ACKNOWLEDGEMENT_NANOS));
+  }
+
+  /**
+   * Returns whether the node has delayed its readers for most of {@code window}, and still does.
+   */
+  public boolean isDelayingReaders(int nodeId, Duration window) {
+    Deque<Sample> nodeSamples = samples.get(nodeId);
+    return nodeSamples != null
+        && nodeSamples.getLast().load().ingest().isDelayingReaders()
+        && getMedian(nodeId, window, load -> load.ingest().isDelayingReaders() ? 1 : 0) > 0;
   }
 
   /** Returns the traffic of the node's logs in its latest report. */

@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,11 +32,38 @@ final class LogBalancer {
   /** Bounds the cost of a load that the node's logs do not cause. */
   private static final double MAX_MOVED_SHARE = 0.25;
 
+  /** A node that delays its readers needs relief at once, and may be far beyond a load of 1. */
+  private static final double MAX_URGENTLY_MOVED_SHARE = 0.75;
+
+  /** Below this share of its zone's mean traffic, a node delays readers only with its backlog. */
+  private static final double MIN_DELAYING_TRAFFIC_SHARE = 0.25;
+
+  /** A node that has just joined has connected to its peers after this long. */
+  private static final Duration MIN_TARGET_UPTIME = Duration.ofSeconds(4);
+
   /** Part of a load does not depend on the traffic, so more must move than its share suggests. */
   private static final double TRAFFIC_FACTOR = 1.25;
 
   /** For this long after a move for a node's load, its zone's counts are not evened out. */
   private static final Duration COUNT_HOLD_OFF = Duration.ofMinutes(10);
+
+  /** A node's load after the moves that this round has planned. */
+  private final class Projection {
+    final NodeRecord node;
+    final double measuredLoad;
+    final double byteCount;
+    double load;
+
+    Projection(NodeRecord node) {
+      this.node = node;
+      measuredLoad = getLoad(node);
+      load = measuredLoad;
+      byteCount =
+          context.getLoads().getLogTraffic(node.spec().id()).stream()
+              .mapToDouble(traffic -> (double) traffic.byteCount())
+              .sum();
+    }
+  }
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
@@ -44,8 +72,8 @@ final class LogBalancer {
   /** By node id, when its measured load will reflect its latest move. */
   private final Map<Integer, Long> settledNanos = new HashMap<>();
 
-  /** By zone, for how many rounds its loads have differed. */
-  private final Map<String, Integer> unequalRoundCounts = new HashMap<>();
+  /** By node id, for how many rounds its load has exceeded the lowest of its zone. */
+  private final Map<Integer, Integer> unequalRoundCounts = new HashMap<>();
 
   /** By zone, until when its counts are not evened out. */
   private final Map<String, Long> countHoldOffNanos = new HashMap<>();
@@ -57,7 +85,7 @@ final class LogBalancer {
     this.controllers = controllers;
   }
 
-  /** Plans moves between at most two nodes of each zone, and none while a roll is pending. */
+  /** Plans the moves off all busy nodes, and none while a roll is pending. */
   void runRound() {
     if (controllers.values().stream()
         .anyMatch(controller -> controller.getMonitor().isRollPending())) {
@@ -71,7 +99,7 @@ final class LogBalancer {
     long nowNanos = context.getLoop().getMonotonicNanos();
     zones.forEach(
         (zone, nodes) -> {
-          if (balanceLoads(zone, nodes)) {
+          if (balanceLoads(nodes)) {
             countHoldOffNanos.put(zone, nowNanos + COUNT_HOLD_OFF.toNanos());
           } else if (nowNanos >= countHoldOffNanos.getOrDefault(zone, Long.MIN_VALUE)
               || nodes.stream().anyMatch(this::hasReturnedRecently)) {
@@ -80,77 +108,83 @@ final class LogBalancer {
         });
   }
 
-  private boolean balanceLoads(String zone, List<NodeRecord> zoneNodes) {
-    List<NodeRecord> nodes =
+  private boolean balanceLoads(List<NodeRecord> zoneNodes) {
+    List<Projection> nodes =
         zoneNodes.stream()
             .filter(node -> isSettled(node) && !hasReturnedRecently(node))
-            .filter(
-                node -> context.getOutages().isUpFor(node.spec().id(), ReplicaSelector.LOAD_WINDOW))
-            .sorted(Comparator.comparingDouble(this::getLoad))
+            .filter(node -> context.getOutages().isUpFor(node.spec().id(), MIN_TARGET_UPTIME))
+            .map(Projection::new)
+            .sorted(Comparator.comparingDouble(node -> node.measuredLoad))
             .toList();
-    if (nodes.size() < 2
-        || isZoneBusy(nodes)
-        || getLoad(nodes.getLast()) <= MIN_SOURCE_LOAD
-        || getLoad(nodes.getLast()) - getLoad(nodes.getFirst()) <= MIN_LOAD_DIFFERENCE) {
-      unequalRoundCounts.remove(zone);
-      return false;
+    boolean isZoneBusy = nodes.isEmpty() || isZoneBusy(nodes);
+    double meanBytes = nodes.stream().mapToDouble(node -> node.byteCount).average().orElse(0);
+    List<Projection> targets = new ArrayList<>(nodes);
+    boolean hasMoved = false;
+    for (Projection source : nodes.reversed()) {
+      int nodeId = source.node.spec().id();
+      if (isZoneBusy
+          || source.load != source.measuredLoad
+          || source.load <= MIN_SOURCE_LOAD
+          || source.load - nodes.getFirst().measuredLoad <= MIN_LOAD_DIFFERENCE
+          || !context.getOutages().isUpFor(nodeId, ReplicaSelector.LOAD_WINDOW)) {
+        unequalRoundCounts.remove(nodeId);
+        continue;
+      }
+      targets.remove(source);
+      int roundCount = unequalRoundCounts.merge(nodeId, 1, Integer::sum);
+      if (context.getLoads().isDelayingReaders(nodeId, ReplicaSelector.LOAD_WINDOW)) {
+        hasMoved |=
+            source.byteCount >= MIN_DELAYING_TRAFFIC_SHARE * meanBytes
+                && moveTraffic(source, targets, MAX_URGENTLY_MOVED_SHARE);
+      } else if (roundCount >= MIN_UNEQUAL_ROUND_COUNT) {
+        hasMoved |= moveTraffic(source, targets, MAX_MOVED_SHARE);
+      }
     }
-    NodeRecord source = nodes.getLast();
-    NodeRecord target = nodes.getFirst();
-    if (unequalRoundCounts.merge(zone, 1, Integer::sum) < MIN_UNEQUAL_ROUND_COUNT
-        || !moveTraffic(source, target, getMovableBytes(source, target))) {
-      return false;
-    }
-    long nanos = context.getLoop().getMonotonicNanos() + ReplicaSelector.LOAD_WINDOW.toNanos();
-    settledNanos.put(source.spec().id(), nanos);
-    settledNanos.put(target.spec().id(), nanos);
-    return true;
+    return hasMoved;
   }
 
   /** If most nodes are busy and none has much room, the cause is a backlog or cold code. */
-  private boolean isZoneBusy(List<NodeRecord> nodesByLoad) {
-    return getLoad(nodesByLoad.get((nodesByLoad.size() - 1) / 2)) > NodeLoads.HIGH_LOAD
-        && getLoad(nodesByLoad.getFirst()) > NodeLoads.LOW_LOAD;
+  private static boolean isZoneBusy(List<Projection> nodesByLoad) {
+    return nodesByLoad.get((nodesByLoad.size() - 1) / 2).measuredLoad > NodeLoads.HIGH_LOAD
+        && nodesByLoad.getFirst().measuredLoad > NodeLoads.LOW_LOAD;
   }
 
-  /** Returns the traffic whose move makes both loads equal. */
-  private double getMovableBytes(NodeRecord source, NodeRecord target) {
-    double sourceLoadPerByte = Math.min(1, getLoad(source)) / Math.max(1, sumBytes(source));
-    double targetBytes = sumBytes(target);
-    double targetLoadPerByte =
-        targetBytes == 0
-            ? sourceLoadPerByte
-            : Math.min(sourceLoadPerByte, getLoad(target) / targetBytes);
-    return TRAFFIC_FACTOR
-        * (getLoad(source) - getLoad(target))
-        / (sourceLoadPerByte + targetLoadPerByte);
-  }
-
-  /** Moves the busiest logs that fit into {@code maxBytes}; returns whether there was one. */
-  private boolean moveTraffic(NodeRecord source, NodeRecord target, double maxBytes) {
+  /**
+   * Moves the busiest logs, each to the least loaded target, as long as that stays below the
+   * source. Returns whether a log has moved.
+   */
+  private boolean moveTraffic(Projection source, List<Projection> targets, double maxShare) {
     List<NodeLoad.LogTraffic> logs =
-        context.getLoads().getLogTraffic(source.spec().id()).stream()
+        context.getLoads().getLogTraffic(source.node.spec().id()).stream()
             .sorted(Comparator.comparingLong(NodeLoad.LogTraffic::byteCount).reversed())
             .toList();
     // Many logs with little traffic would each cost a roll and change nothing.
-    double minLogBytes = sumBytes(source) / (2.0 * logs.size());
-    long movedBytes = 0;
-    for (NodeLoad.LogTraffic traffic : logs) {
-      if ((movedBytes == 0
-              || (double) (movedBytes + traffic.byteCount()) <= MAX_MOVED_SHARE * sumBytes(source))
-          && (double) traffic.byteCount() >= minLogBytes
-          && (double) (movedBytes + traffic.byteCount()) <= maxBytes
-          && planMove(traffic.log(), source, target)) {
-        movedBytes += traffic.byteCount();
+    double minLogBytes = source.byteCount / (2.0 * logs.size());
+    double sourceLoadPerByte = Math.min(1, source.measuredLoad) / Math.max(1, source.byteCount);
+    long settledAtNanos =
+        context.getLoop().getMonotonicNanos() + ReplicaSelector.LOAD_WINDOW.toNanos();
+    double movedBytes = 0;
+    for (NodeLoad.LogTraffic traffic : targets.isEmpty() ? List.<NodeLoad.LogTraffic>of() : logs) {
+      Projection target = Collections.min(targets, Comparator.comparingDouble(node -> node.load));
+      double targetLoadPerByte =
+          target.byteCount == 0
+              ? sourceLoadPerByte
+              : Math.min(sourceLoadPerByte, target.measuredLoad / target.byteCount);
+      double bytes = (double) traffic.byteCount();
+      double sourceLoad = source.load - bytes * sourceLoadPerByte / TRAFFIC_FACTOR;
+      double targetLoad = target.load + bytes * targetLoadPerByte / TRAFFIC_FACTOR;
+      if ((movedBytes == 0 || movedBytes + bytes <= maxShare * source.byteCount)
+          && bytes >= minLogBytes
+          && targetLoad <= sourceLoad
+          && planMove(traffic.log(), source.node, target.node)) {
+        movedBytes += bytes;
+        source.load = sourceLoad;
+        target.load = targetLoad;
+        settledNanos.put(source.node.spec().id(), settledAtNanos);
+        settledNanos.put(target.node.spec().id(), settledAtNanos);
       }
     }
     return movedBytes > 0;
-  }
-
-  private double sumBytes(NodeRecord node) {
-    return context.getLoads().getLogTraffic(node.spec().id()).stream()
-        .mapToDouble(traffic -> (double) traffic.byteCount())
-        .sum();
   }
 
   /** Lets added and returning nodes take their share. */

@@ -39,7 +39,7 @@ final class OpenSegmentMonitor {
   // The remaining fields concern only the open segment with this number.
   private long observedSegmentNumber;
   private final Map<Integer, Long> silenceReportNanos = new HashMap<>();
-  private @Nullable Move move;
+  private final List<Move> moves = new ArrayList<>();
   private @Nullable Long rollAdvisedNanos;
 
   /** The version of the selector with which no better replicas were found, or 0. */
@@ -66,15 +66,14 @@ final class OpenSegmentMonitor {
 
   /** Returns the replicas of the segment that would follow {@code open}. */
   List<Replica> selectNextReplicas(Segment open, List<Integer> suspectedNodes) {
-    Move planned = move;
-    if (planned == null
+    if (moves.isEmpty()
         || open.number() != observedSegmentNumber
         || !suspectedNodes.isEmpty()
         || !selector.isAvailable(open)) {
       return selector.selectNextReplicas(open, suspectedNodes);
     }
     List<Integer> nodeIds = new ArrayList<>(open.getNodeIds());
-    nodeIds.set(open.indexOfNode(planned.fromNodeId()), planned.toNodeId());
+    moves.forEach(move -> nodeIds.set(open.indexOfNode(move.fromNodeId()), move.toNodeId()));
     return selector.selectReplicas(nodeIds, List.of());
   }
 
@@ -94,12 +93,17 @@ final class OpenSegmentMonitor {
   boolean planMove(Move newMove) {
     Segment open = observeOpenSegment();
     if (open == null
+        || moves.stream()
+            .anyMatch(
+                move ->
+                    move.fromNodeId() == newMove.fromNodeId()
+                        || move.toNodeId() == newMove.toNodeId())
         || open.indexOfNode(newMove.fromNodeId()) < 0
         || open.indexOfNode(newMove.toNodeId()) >= 0
         || !selector.isAvailable(open)) {
       return false;
     }
-    move = newMove;
+    moves.add(newMove);
     checkedVersion = 0;
     return true;
   }
@@ -120,7 +124,7 @@ final class OpenSegmentMonitor {
         || checkedVersion == selector.getVersion()
         || selectNextReplicas(open, List.of()).equals(open.replicas())) {
       checkedVersion = selector.getVersion();
-      move = null;
+      moves.clear();
       rollAdvisedNanos = null;
       return RollStatus.NONE;
     }
@@ -128,9 +132,15 @@ final class OpenSegmentMonitor {
     if (rollAdvisedNanos == null) {
       rollAdvisedNanos = nowNanos;
     }
-    return nowNanos - rollAdvisedNanos < ROLL_TIMEOUT_NANOS
-        ? RollStatus.ADVISED
-        : RollStatus.OVERDUE;
+    if (nowNanos - rollAdvisedNanos < ROLL_TIMEOUT_NANOS) {
+      return RollStatus.ADVISED;
+    }
+    if (!moves.isEmpty() && selector.selectNextReplicas(open, List.of()).equals(open.replicas())) {
+      // The writer is too busy to follow. A recovery would make it send its window again.
+      moves.clear();
+      return updateRollAdvice();
+    }
+    return RollStatus.OVERDUE;
   }
 
   /** Returns the segment of the live writer, and forgets what concerned an earlier one. */
@@ -140,7 +150,7 @@ final class OpenSegmentMonitor {
     if (open != null && open.number() != observedSegmentNumber) {
       observedSegmentNumber = open.number();
       silenceReportNanos.clear();
-      move = null;
+      moves.clear();
       checkedVersion = 0;
       rollAdvisedNanos = null;
     }

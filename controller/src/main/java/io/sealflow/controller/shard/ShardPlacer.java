@@ -42,6 +42,7 @@ public final class ShardPlacer {
   private final ReplicaMoves moves;
   private final FormerReplicas formerReplicas;
   private final ShardRebalancer rebalancer;
+  private final SlowReplicaMover slowReplicas;
   private long placementDeadlineNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
   private boolean isCommitting;
@@ -54,6 +55,7 @@ public final class ShardPlacer {
     moves = new ReplicaMoves(context.getLoop(), reports);
     formerReplicas = new FormerReplicas(context, reports, moves);
     rebalancer = new ShardRebalancer(context, moves);
+    slowReplicas = new SlowReplicaMover(context, reports, moves);
     declaredWorkers =
         declaredNodes.stream().filter(node -> node.roles().contains(NodeRole.WORKER)).toList();
     nextRebalanceNanos = getNowNanos() + REBALANCE_PERIOD.toNanos();
@@ -87,6 +89,9 @@ public final class ShardPlacer {
       }
     } else if (!metadata.isSwitching()) {
       placements.forEach(placement -> replaceReplica(placement, loads, transaction));
+      if (transaction.isEmpty()) {
+        slowReplicas.runRound(placements, loads, transaction);
+      }
       if (transaction.isEmpty() && getNowNanos() >= nextRebalanceNanos) {
         nextRebalanceNanos = getNowNanos() + REBALANCE_PERIOD.toNanos();
         rebalancer.runRound(placements, loads, transaction);

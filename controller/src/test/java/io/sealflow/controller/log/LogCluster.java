@@ -55,6 +55,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -87,6 +88,8 @@ final class LogCluster {
 
   /** By node id, the busy share that the event loop of an ingest node reports. */
   IntToDoubleFunction busyShare = _ -> 0;
+
+  IntPredicate isDelayingReaders = _ -> false;
 
   LogCluster(long seed, int ingestCount) {
     this(seed, ingestCount, JournalSettings.SMALL, Source.NO_TIMEOUT);
@@ -312,7 +315,8 @@ final class LogCluster {
     IngestRole role =
         new IngestRole(context, agent.getMetadata(), agent.getControllerClient(), journal);
     agent.setProgressProvider(role);
-    agent.setIngestLoadSource(role::pollLoad);
+    agent.setIngestLoadSource(
+        () -> role.pollLoad().withDelayedReaders(isDelayingReaders.test(context.node().id())));
     roles.put(context.node().id(), role);
     agents.put(context.node().id(), agent);
     Map<LogId, Long> readOffsets = new HashMap<>();

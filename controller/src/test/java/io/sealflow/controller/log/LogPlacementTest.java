@@ -148,6 +148,26 @@ class LogPlacementTest {
   }
 
   @Test
+  void relievesAllNodesThatDelayTheirReadersAtOnceAlthoughTheirLoopsAreIdle() {
+    cluster.runFor(20_000);
+    List<Integer> slowNodeIds = List.of(0, 3, 4, 8);
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * 0.02;
+    cluster.isDelayingReaders = slowNodeIds::contains;
+
+    cluster.runFor(12_000);
+
+    assertThat(slowNodeIds).allMatch(nodeId -> countOpenSegments(nodeId) <= 2);
+  }
+
+  @Test
+  void movesNothingWhileAllNodesDelayTheirReaders() {
+    List<Segment> segments = getSegments();
+    cluster.isDelayingReaders = _ -> true;
+    cluster.runFor(60_000);
+    assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
   void movesNothingInAZoneWhoseNodesAreAllBusy() {
     List<Segment> segments = getSegments();
     cluster.busyShare = nodeId -> nodeId == 6 ? 0.55 : 0.99;

@@ -4,7 +4,7 @@ package io.sealflow.logclient.feed;
  * When a subscription leaves a server.
  *
  * @param maxSilentTicks after which a server that does not answer is left
- * @param avoidsSlowServers whether a server that lags is left even while it delivers
+ * @param avoidsSlowServers whether a server that lags is left after two probes
  * @param detectsStalls whether a server that delivers nothing while another replica has new entries
  *     is left between two rounds, which become longer with the number of servers
  */
@@ -17,9 +17,8 @@ record FailoverPolicy(
   static final FailoverPolicy ENTRIES = new FailoverPolicy(2, 3, true, false);
 
   /**
-   * For evaluated rows. A subscription that moves no longer shares its evaluation, so leaving a
-   * busy server would overload the next one. The other two replicas of the shard continue
-   * meanwhile.
+   * For evaluated rows. Leaving a busy server could overload the next one, so a server that lags is
+   * left only after a measurement by {@link SlowServerDetector}.
    */
   static final FailoverPolicy ROWS = new FailoverPolicy(8, 8, false, false);
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * rounds, so a pause of the reader's own process does not make it suspect its servers.
  */
 public final class FeedClient implements Feeds {
-  private static final Duration TICK = Duration.ofMillis(80);
+  static final Duration TICK = Duration.ofMillis(80);
 
   /** With more servers, rounds become longer, which bounds the message rate. */
   private static final int SERVERS_PER_TICK = 16;

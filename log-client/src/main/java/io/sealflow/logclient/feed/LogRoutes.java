@@ -10,9 +10,11 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.Replication;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The next offset of each log of a reader, and the server that it is read from: the first replica
  * in the locator's order that answers and that lags no other by a whole probe round. Unless {@code
- * avoidsSlowServers} is set, a replica may lag as long as it is ahead of the reader.
+ * avoidsSlowServers} is set, a replica may lag as long as it is ahead of the reader, and is not
+ * among the {@link AvoidedServers}.
  */
 final class LogRoutes {
   /** A server gets one to two ticks to deliver an entry that another replica has reported. */
@@ -73,6 +76,8 @@ final class LogRoutes {
   private final long[] startOffsets;
   private final boolean avoidsSlowServers;
 
+  private final AvoidedServers avoidedServers = new AvoidedServers();
+
   /** By log index, or only the route of {@code onlyLogIndex}. */
   private final List<Route> routes = new ArrayList<>();
 
@@ -96,13 +101,14 @@ final class LogRoutes {
   boolean tryAdvance(FeedChunk chunk) {
     int previousLogIndex = -1;
     for (FeedChunk.Range range : chunk.ranges()) {
-      if (range.logIndex() != previousLogIndex && range.fromOffset() != getRoute(range).offset) {
+      if (range.logIndex() != previousLogIndex
+          && range.fromOffset() != getRoute(range.logIndex()).offset) {
         return false;
       }
       previousLogIndex = range.logIndex();
     }
     for (FeedChunk.Range range : chunk.ranges()) {
-      Route route = getRoute(range);
+      Route route = getRoute(range.logIndex());
       route.offset = range.toOffset();
       route.hasProgressed = true;
       route.idleTicks = 0;
@@ -125,6 +131,60 @@ final class LogRoutes {
 
   LogGroup getGroup() {
     return group;
+  }
+
+  AvoidedServers getAvoidedServers() {
+    return avoidedServers;
+  }
+
+  long getOffset(int logIndex) {
+    return getRoute(logIndex).offset;
+  }
+
+  long getMaxReportedOffset(int logIndex) {
+    return getRoute(logIndex).maxReportedOffset;
+  }
+
+  boolean isServedBy(int logIndex, int nodeId) {
+    return getRoute(logIndex).server.contains(nodeId);
+  }
+
+  /** Returns whether a replica other than the log's server accepts it. */
+  boolean hasAcceptingReplica(int logIndex) {
+    Route route = getRoute(logIndex);
+    return route.replicas.stream()
+        .anyMatch(nodeId -> !route.server.contains(nodeId) && avoidedServers.isAccepting(nodeId));
+  }
+
+  /** Returns the indexes of the server's logs that have advanced most since the last probe. */
+  List<Integer> findBusiestLogs(int nodeId, int maxCount) {
+    return routes.stream()
+        .filter(route -> route.server.contains(nodeId))
+        .sorted(Comparator.comparingLong(route -> route.probeRoundOffset - route.offset))
+        .limit(maxCount)
+        .map(route -> route.log.index())
+        .toList();
+  }
+
+  /**
+   * Returns the positions of {@code logIndexes}, possibly none, on each other replica of any log
+   * that {@code serverIds} serve.
+   */
+  Map<Integer, Positions> getPositionsOnAlternatives(
+      Set<Integer> serverIds, Set<Integer> logIndexes) {
+    Function<Route, List<Integer>> getAlternatives =
+        route -> route.replicas.stream().filter(nodeId -> !route.server.contains(nodeId)).toList();
+    Map<Integer, Positions> positionsByNode =
+        groupPositions(
+            route ->
+                logIndexes.contains(route.log.index()) ? getAlternatives.apply(route) : List.of());
+    Positions none = new Positions(group, new int[0], new long[0]);
+    for (Route route : routes) {
+      if (!route.server.isEmpty() && serverIds.contains(route.server.get(0))) {
+        getAlternatives.apply(route).forEach(nodeId -> positionsByNode.putIfAbsent(nodeId, none));
+      }
+    }
+    return positionsByNode;
   }
 
   boolean isExpired() {
@@ -264,10 +324,14 @@ final class LogRoutes {
   }
 
   void recordReply(int nodeId, ProbeReply reply) {
+    avoidedServers.recordReply(nodeId, reply.acceptsStreams());
     for (int index = 0; index < reply.logIndexes().length; index++) {
       Route route = findRoute(reply.logIndexes()[index]);
       if (route != null && route.replicas.contains(nodeId)) {
-        route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
+        // A measurement does not ask the server, which would then seem to lack these entries.
+        if (route.isProbed) {
+          route.latestOffsets[route.replicas.indexOf(nodeId)] = reply.committedOffsets()[index];
+        }
         route.maxReportedOffset =
             Math.max(route.maxReportedOffset, reply.committedOffsets()[index]);
       }
@@ -296,8 +360,8 @@ final class LogRoutes {
         : List.of();
   }
 
-  private Route getRoute(FeedChunk.Range range) {
-    return Objects.requireNonNull(findRoute(range.logIndex()));
+  private Route getRoute(int logIndex) {
+    return Objects.requireNonNull(findRoute(logIndex));
   }
 
   private @Nullable Route findRoute(int logIndex) {
@@ -337,14 +401,37 @@ final class LogRoutes {
     if (!avoidsSlowServers && route.probeRoundOffset >= 0) {
       requiredOffset = Math.min(requiredOffset, route.probeRoundOffset + 1);
     }
+    List<Integer> candidates = new ArrayList<>(route.replicas.size());
     for (int index = 0; index < route.replicas.size(); index++) {
       int nodeId = route.replicas.get(index);
       if (route.latestOffsets[index] >= requiredOffset && isResponsive.test(nodeId)) {
-        return List.of(nodeId);
+        candidates.add(nodeId);
       }
+    }
+    if (!candidates.isEmpty()) {
+      return List.of(chooseCandidate(route, candidates));
     }
     boolean isServerValid = !route.server.isEmpty() && route.replicas.containsAll(route.server);
     return isServerValid ? route.server : route.replicas.stream().limit(1).toList();
+  }
+
+  /**
+   * The logs of an avoided server are divided among the replicas that accept them. The log index
+   * decides, so all readers of a zone choose alike and share the evaluation.
+   */
+  private int chooseCandidate(Route route, List<Integer> candidates) {
+    if (!avoidedServers.isAvoided(route.replicas.get(0))
+        && !avoidedServers.isAvoided(candidates.get(0))) {
+      return candidates.get(0);
+    }
+    int presentId =
+        !route.server.isEmpty() && candidates.containsAll(route.server)
+            ? route.server.get(0)
+            : candidates.get(0);
+    List<Integer> targets = candidates.stream().filter(avoidedServers::isAccepting).toList();
+    return !avoidedServers.isAvoided(presentId) || targets.isEmpty()
+        ? presentId
+        : targets.get(route.log.index() % targets.size());
   }
 
   private Map<Integer, Positions> groupPositions(Function<Route, List<Integer>> getNodes) {

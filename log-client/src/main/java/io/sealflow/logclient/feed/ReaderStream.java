@@ -20,6 +20,8 @@ final class ReaderStream {
   /** Bounds the size of a poll. */
   private static final int MAX_RANGES_PER_POLL = 64;
 
+  private static final int RECENT_CHUNK_TICKS = 8;
+
   /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
   private record ReceivedChunk(@Nullable FeedChunk chunk, long sizeBytes) {}
 
@@ -77,6 +79,11 @@ final class ReaderStream {
 
   boolean hasReceivedEntries() {
     return receivedEntryCount > 0;
+  }
+
+  /** Returns whether a chunk has arrived since about the previous regular probe. */
+  boolean hasRecentChunk() {
+    return receivedCount > 0 && idleTicks < RECENT_CHUNK_TICKS;
   }
 
   void countTick(boolean isFrameArriving) {

@@ -6,6 +6,7 @@ import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
 import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one stream open on each server that its logs are routed to, and merges their chunks. */
-final class RoutedReader implements FeedReader {
+final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   /** The probe rounds for which a report of a full journal stays valid. */
   private static final int FULL_JOURNAL_PROBE_ROUNDS = 4;
 
@@ -31,6 +32,7 @@ final class RoutedReader implements FeedReader {
   private final int windowBytes;
   private final Runnable onArrival;
   private final FailoverBackoff backoff = new FailoverBackoff();
+  private final SlowServerDetector detector;
   private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
 
   /** The open streams, in round-robin order. */
@@ -41,6 +43,9 @@ final class RoutedReader implements FeedReader {
 
   /** The ends of the pending ranges; none is below an earlier one in any log. */
   private final Deque<long[]> rangeEnds = new ArrayDeque<>();
+
+  /** The end of the last range that was pending one round ago. */
+  private long[] previousRangeEnd = {};
 
   private boolean readsAhead = true;
 
@@ -64,6 +69,12 @@ final class RoutedReader implements FeedReader {
     this.windowBytes = windowBytes;
     this.onArrival = onArrival;
     id = client.createId();
+    detector =
+        new SlowServerDetector(
+            client.getLoop(),
+            routes,
+            this,
+            (nodeId, positions) -> sendProbe(nodeId, positions, false));
   }
 
   long getId() {
@@ -144,6 +155,18 @@ final class RoutedReader implements FeedReader {
     client.removeReader(this);
   }
 
+  @Override
+  public boolean isStarved(int nodeId) {
+    ReaderStream stream = streamsByNode.get(nodeId);
+    return stream != null && !stream.hasChunk();
+  }
+
+  @Override
+  public boolean isRequested(int logIndex, long offset) {
+    long[] end = rangeEnds.peekLast();
+    return readsAhead || (end != null && logIndex < end.length && offset < end[logIndex]);
+  }
+
   Collection<long[]> getRangeEnds() {
     return rangeEnds;
   }
@@ -193,6 +216,7 @@ final class RoutedReader implements FeedReader {
   /** Makes the decisions that must not wait for a round, which is long with many servers. */
   void onTick() {
     backoff.countTick();
+    routes.getAvoidedServers().countTick();
     int roundTicks = client.getRoundTicks();
     boolean hasMovedLog = roundTicks > 1 && routes.markMovedLogs();
     boolean hasStall =
@@ -207,9 +231,17 @@ final class RoutedReader implements FeedReader {
     fullJournalRoundCount = Math.max(0, fullJournalRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
-    boolean isProbeRound = round % policy.roundsPerProbe() == 0 || hasMissingEntries;
+    boolean hasSlowServer =
+        !policy.avoidsSlowServers()
+            && detector.countRound(
+                streamsByNode.keySet(), this::isSuspected, client.getRoundTicks());
+    previousRangeEnd = rangeEnds.isEmpty() ? new long[0] : rangeEnds.getLast();
+    boolean isProbeRound =
+        round % policy.roundsPerProbe() == 0 || hasMissingEntries || hasSlowServer;
     updateStreams(isProbeRound ? Review.ALL : Review.IDLE);
-    if (isProbeRound && !isClosed && (isWaiting || !hasChunk() || hasMissingEntries)) {
+    if (isProbeRound
+        && !isClosed
+        && (isWaiting || !hasChunk() || hasMissingEntries || hasSlowServer)) {
       sendProbes();
     }
   }
@@ -218,9 +250,13 @@ final class RoutedReader implements FeedReader {
     boolean isWatching = policy.detectsStalls() && client.getRoundTicks() > 1;
     routes
         .beginProbeRound(this::isQueuedOn)
-        .forEach(
-            (nodeId, positions) ->
-                client.getSession(nodeId).sendProbe(new Probe(id, positions, isWatching)));
+        .forEach((nodeId, positions) -> sendProbe(nodeId, positions, isWatching));
+  }
+
+  private void sendProbe(int nodeId, Positions positions, boolean isWatching) {
+    long avoidanceMillis =
+        routes.getAvoidedServers().getRemainingTicks(nodeId) * FeedClient.TICK.toMillis();
+    client.getSession(nodeId).sendProbe(new Probe(id, positions, isWatching, avoidanceMillis));
   }
 
   /** Replaces the streams that are broken or whose set of logs has changed. */
@@ -257,6 +293,18 @@ final class RoutedReader implements FeedReader {
             streamsByNode.put(nodeId, openStreams.getLast());
           }
         });
+  }
+
+  /**
+   * Returns whether a server may be slow. No range tells where an output ends, and its slow replica
+   * has sent all that it has, so the server of one is suspected whenever it delivers.
+   */
+  private boolean isSuspected(int nodeId) {
+    ReaderStream stream = streamsByNode.get(nodeId);
+    return stream != null
+        && (stream.isLagging()
+            || stream.hasTakenLessThan(previousRangeEnd)
+            || (routes.getGroup().kind() == LogGroup.Kind.OUTPUT && stream.hasRecentChunk()));
   }
 
   private boolean isResponsive(int nodeId) {

@@ -16,9 +16,15 @@ public record NodeLoad(double busyShare, Ingest ingest) {
    * The appends to the node's written logs.
    *
    * @param acknowledgementNanos the mean wait of an acknowledgement for the disk
+   * @param isDelayingReaders whether most readers wait for the node's feeds, or have left them
    */
-  public record Ingest(long acknowledgementNanos, List<LogTraffic> logs) {
-    public static final Ingest NONE = new Ingest(0, List.of());
+  public record Ingest(
+      long acknowledgementNanos, List<LogTraffic> logs, boolean isDelayingReaders) {
+    public static final Ingest NONE = new Ingest(0, List.of(), false);
+
+    public Ingest withDelayedReaders(boolean isDelaying) {
+      return new Ingest(acknowledgementNanos, logs, isDelaying);
+    }
   }
 
   /** The size of the entries that the writer of {@code log} has sent. */

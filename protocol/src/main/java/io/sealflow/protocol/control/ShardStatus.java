@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param cuts in an ordered mode, cuts that include those from which {@code outputs} derive
  * @param recordEnds for each of {@code outputs}, that of a prefix which includes the committed
  *     entries; empty if unknown
+ * @param isDelayingOutput whether a quorum needs it, and it keeps falling behind a current peer
  */
 public record ShardStatus(
     int stage,
@@ -45,7 +46,8 @@ public record ShardStatus(
     @Nullable PoisonStop poisonStop,
     @Nullable String alarm,
     @Nullable LogDependency cuts,
-    List<RecordEnd> recordEnds) {
+    List<RecordEnd> recordEnds,
+    boolean isDelayingOutput) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -74,7 +76,8 @@ public record ShardStatus(
         poisonStop,
         alarm,
         null,
-        List.of());
+        List.of(),
+        false);
   }
 
   /**

@@ -136,19 +136,26 @@ public final class FeedMessages implements MessageCatalog {
    * Asks how far a server could serve some logs, so that a reader can avoid a lagging replica.
    *
    * @param isWatching asks for a further reply when a log that ends at its offset gets an entry
+   * @param avoidanceMillis for how much longer the reader avoids this server, which was too slow
    */
   @MessageType(id = 303, senders = Role.CONSUMER, allowsSinkReaders = true)
-  public record Probe(long subscriptionId, Positions positions, boolean isWatching)
+  public record Probe(
+      long subscriptionId, Positions positions, boolean isWatching, long avoidanceMillis)
       implements Message {}
 
   /**
    * The committed offset of each probed log.
    *
    * @param isJournalFull whether the server's writers wait for truncation
+   * @param acceptsStreams whether the server has the capacity for the readers of a slow one
    */
   @MessageType(id = 304)
   public record ProbeReply(
-      long subscriptionId, int[] logIndexes, long[] committedOffsets, boolean isJournalFull)
+      long subscriptionId,
+      int[] logIndexes,
+      long[] committedOffsets,
+      boolean isJournalFull,
+      boolean acceptsStreams)
       implements Message {}
 
   /** Asks where the logs of an output of the active pipeline version end. */

@@ -63,6 +63,7 @@ public final class FeedServer {
   private final ChunkSender sender;
   private final Map<Peer, ReaderSession> sessions = new LinkedHashMap<>();
   private final ReadScheduler scheduler;
+  private final FeedLoad load;
   private final ProbeResponder probes;
   private final ReleaseTrigger releases;
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
@@ -113,7 +114,8 @@ public final class FeedServer {
     SpanCache cache = new SpanCache(context.disk());
     sender = new ChunkSender(logs, cache, backgroundExecutor, () -> loop.execute(this::resumePass));
     scheduler = new ReadScheduler(logs, cache, sender);
-    probes = new ProbeResponder(logs);
+    load = new FeedLoad(loop, sessions);
+    probes = new ProbeResponder(logs, load);
     releases = new ReleaseTrigger(metadata, logs);
     metadata.addListener(this::onMetadataChange);
     logs.addCommitListener(this::onCommit);
@@ -135,6 +137,11 @@ public final class FeedServer {
         .addCollector(
             samples -> samples.add("sealflow_feed_sent_bytes_total", Map.of(), (double) sentBytes));
     loop.scheduleRepeating(Duration.ofMillis(TICK_MILLIS), this::onTick);
+  }
+
+  /** Returns whether most readers of rows wait for this server, or have left it for that reason. */
+  public boolean isDelayingReaders() {
+    return load.isDelayingReaders();
   }
 
   private void onPoll(Peer reader, Poll poll) {

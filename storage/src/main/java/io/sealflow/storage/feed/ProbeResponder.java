@@ -5,8 +5,10 @@ import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedMessages.ProbeReply;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -28,13 +30,21 @@ final class ProbeResponder {
   private record Watch(Positions positions, long startNanos) {}
 
   private final CommittedLogs logs;
+  private final FeedLoad load;
   private final Map<Subscriber, Watch> watches = new LinkedHashMap<>();
 
-  ProbeResponder(CommittedLogs logs) {
+  ProbeResponder(CommittedLogs logs, FeedLoad load) {
+    this.load = load;
     this.logs = logs;
   }
 
   void onProbe(Peer reader, Probe probe, long nowNanos) {
+    // A replica of an output may be slow on a node that is not.
+    if (probe.avoidanceMillis() > 0
+        && probe.positions().group().kind() == LogGroup.Kind.SOURCE
+        && reader.getPrincipal().hasRole(Principal.Role.NODE)) {
+      load.recordAvoidance(reader, probe.avoidanceMillis());
+    }
     Subscriber subscriber = new Subscriber(reader, probe.subscriptionId());
     sendReply(subscriber, probe.positions());
     watches.remove(subscriber);
@@ -84,7 +94,8 @@ final class ProbeResponder {
             subscriber.subscriptionId,
             positions.logIndexes(),
             committedOffsets,
-            logs.isJournalFull()));
+            logs.isJournalFull(),
+            load.acceptsStreams()));
   }
 
   /** A recovering replica never reports an offset that a reader could take for the log's end. */

@@ -96,6 +96,11 @@ final class ServedStream {
     return backlogAgeMillis >= MIN_LAG_MILLIS;
   }
 
+  /** Returns whether entries waited only for the scheduler at the end of the last period. */
+  boolean isQueued() {
+    return backlog == Backlog.QUEUED;
+  }
+
   /** A short delay must not put a current stream behind those that replay a long backlog. */
   boolean hasPriority() {
     return !isLagging() || priorityMillis > 0;

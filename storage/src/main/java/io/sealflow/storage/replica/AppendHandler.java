@@ -159,7 +159,7 @@ final class AppendHandler {
             / Math.max(1, acknowledgementCount - reportedAcknowledgementCount);
     reportedAcknowledgementNanos = acknowledgementNanos;
     reportedAcknowledgementCount = acknowledgementCount;
-    return new NodeLoad.Ingest(meanNanos, logs);
+    return new NodeLoad.Ingest(meanNanos, logs, false);
   }
 
   void collectMetrics(Metrics.Samples samples) {

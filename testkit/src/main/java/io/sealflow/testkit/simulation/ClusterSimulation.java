@@ -59,9 +59,7 @@ final class ClusterSimulation {
     quorums = new QuorumMonitor(simulation);
     steps = new StepMonitor(inputs);
     boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
-    cluster =
-        new SimulatedCluster(
-            simulation, pipelines, isOverloaded, this::observeMetadata);
+    cluster = new SimulatedCluster(simulation, pipelines, isOverloaded, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
     checker = new DeliveryChecker(pipeline, inputs);
     faults = new FaultInjector(simulation, cluster, workload);

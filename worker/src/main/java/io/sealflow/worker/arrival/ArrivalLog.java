@@ -417,7 +417,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
       Frontier frontier = message.frontier();
       if (frontier == null || !backlogOrder.isFollowing() || isLagging()) {
         slowWriter.reset();
-      } else if (slowWriter.addSample(frontier, message.hasCredit(), driver::getCompletedFrontier)) {
+      } else if (slowWriter.addSample(
+          frontier, message.hasCredit(), driver::getCompletedFrontier)) {
         election.takeOver();
       }
       backlogOrder.followWriter(frontier);

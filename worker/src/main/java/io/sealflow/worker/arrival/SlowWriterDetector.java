@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A standby that follows the writer through a backlog is never ahead of it, so {@link RowAudit}
- * finds no delay. The writer is slow if it mostly has credit, and the standby keeps up on a mostly idle
- * node.
+ * finds no delay. The writer is slow if it mostly has credit, and the standby keeps up on a mostly
+ * idle node.
  */
 final class SlowWriterDetector {
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();

@@ -127,6 +127,15 @@ public final class ReplicaLag {
     return peers.values().stream().filter(peer -> peer.previous.isAheadOf(position)).count() < 2;
   }
 
+  /** Returns the furthest position of a current peer, or null if there is none. */
+  public @Nullable InputPosition findCurrentPeerPosition() {
+    return peers.values().stream()
+        .filter(peer -> peer.last.isCurrent())
+        .map(peer -> peer.last.position())
+        .max(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
   public boolean hasTwoVotingPeers() {
     return peers.size() >= 2;
   }
