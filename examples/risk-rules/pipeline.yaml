@@ -1,5 +1,5 @@
 # A risk team's usual rules, without Java. From this directory:
-#   sealflow run pipeline.yaml --input payments=payments.jsonl --output results
+#   sealflow run pipeline.yaml --input payments=payments.jsonl --input fx_rates=fx_rates.csv --output results
 pipeline: risk_rules
 
 sources:
@@ -7,32 +7,40 @@ sources:
     fields:
       payment_id: string
       event_time: timestamp
-      card_id: string
-      merchant_id: string
-      country: string
+      card_id: {type: string, path: card.id}
+      merchant_id: {type: string, path: merchant.id}
+      country: {type: string, path: merchant.country}
+      currency: string
       amount: {type: decimal, scale: 2, min: 0}
       status: string
     derived:
       hour: window(event_time, '1h')
+    seal: [event_time]
+  fx_rates:
+    fields: {event_time: timestamp, currency: string, usd_rate: {type: decimal, scale: 8, min: 0}}
     seal: [event_time]
 
 components:
   # A gateway may repeat a payment for up to three days.
   unique_payments: {type: deduplicate, input: payments, by: [payment_id], ttl: 3d}
 
+  # Each payment in dollars, at the rate of its time.
+  priced: {type: lookup, input: unique_payments, stream: fx_rates, on: [currency]}
+  usd_payments: {type: map, input: priced, add: {usd: "round(amount * usd_rate, 2)"}}
+
   # Each payment with the history of its card, if it is far above the average or follows one in another country.
   unusual_payments:
     type: aggregate
-    input: unique_payments
+    input: usd_payments
     by: [card_id]
     rolling: {time: event_time, size: 90d}
     compute:
       payment_id: payment_id
-      amount: amount
+      usd: usd
       payment_count: count(*)
-      average_amount: round(avg(amount), 2)
+      average_usd: round(avg(usd), 2)
       is_quick_move: country <> lag(country) AND event_time - lag(event_time) < 3600000
-    having: amount > 2.5 * average_amount OR is_quick_move
+    having: usd > 2.5 * average_usd OR is_quick_move
 
   # Bursts of declines without a pause of ten minutes.
   card_tests:
@@ -48,13 +56,13 @@ components:
   # The total so far in each hour, at most once a second.
   merchant_totals:
     type: aggregate
-    input: unique_payments
+    input: usd_payments
     by: [merchant_id, hour]
     emit: running
     every: 1s
     compute:
       as_of: event_time
-      total: coalesce(sum(amount) FILTER (WHERE status = 'approved'), 0)
+      total_usd: coalesce(sum(usd) FILTER (WHERE status = 'approved'), 0)
 
 sinks:
   - unusual_payments

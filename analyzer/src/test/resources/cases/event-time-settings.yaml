@@ -21,5 +21,6 @@ components:
     rolling: {time: event_time, size: 90d}
     compute: {event_time: event_time, total: sum(amount), previous_amount: lag(amount)}
   visits: {type: aggregate, input: events, by: [card_id], session: {time: event_time, gap: 30m}, compute: {n: count(*)}}
+  priced: {type: lookup, input: events, stream: profiles, on: [card_id]}
   visits_by_end: {type: aggregate, input: visits, by: [window_end], compute: {n: count(*)}}
-sinks: [cards, recent_cards, limits, recent_limits, pairs, totals, profiles, visits, visits_by_end]
+sinks: [cards, recent_cards, limits, recent_limits, pairs, totals, profiles, visits, priced, visits_by_end]

@@ -12,9 +12,10 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * Derives the order and the waits of a built-in with {@code ttl}, {@code every}, {@code rolling} or
- * {@code session}. Its results depend on the distance in time to earlier records, so it needs them
- * in time order, which release by prefix gives. An agreed arrival order would not do.
+ * Derives the order and the waits of a built-in with {@code ttl}, {@code every}, {@code rolling},
+ * {@code session} or {@code stream}. Its results depend on the distance in time to earlier records,
+ * so it needs them in time order, which release by prefix gives. An agreed arrival order would not
+ * do.
  *
  * <p>Counterexample: with a {@code ttl} of 10 minutes, a {@code distinct} emits a key of 10:00,
  * 10:08 and 10:16 once. A replica that gets 10:16 second emits it twice.

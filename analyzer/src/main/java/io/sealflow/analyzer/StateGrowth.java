@@ -42,10 +42,14 @@ public record StateGrowth(ComponentAnalysis component, Map<String, StreamAnalysi
         .map(reader -> "`" + reader.name() + "` can read a closed partition at any time");
   }
 
-  /** Returns whether the state is never freed, and an endless input keeps adding to it. */
+  /**
+   * Returns whether the state is never freed, and an endless input keeps adding to it. A lookup is
+   * meant to keep one record of each key.
+   */
   public boolean growsForever() {
     return findRetentionCause().isPresent()
         && !isBoundedByFiniteInput()
+        && !component.component().broadcastsRight()
         && (!component.gate().isEmpty() || hasGrowingPartitions());
   }
 

@@ -66,7 +66,9 @@ record TableRule(
       ComponentAnalysis component = getComponent(origin.component().getName());
       fields = OrderReuseRule.traceFields(fields, origin);
       if (component.coordination() != Coordination.NONE) {
+        // A lookup of a stream spreads the records of one key over all its shards.
         return !component.hasUnsealedReader()
+                && !component.component().broadcastsRight()
                 && fields.containsAll(component.findShardFields(components))
             ? component.getName()
             : null;

@@ -48,7 +48,16 @@ class PlanCheckerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"recent_cards", "recent_limits", "pairs", "totals", "profiles", "visits"})
+  @ValueSource(
+      strings = {
+        "recent_cards",
+        "recent_limits",
+        "pairs",
+        "totals",
+        "profiles",
+        "visits",
+        "priced"
+      })
   void rejectsAnEventTimeSettingWithoutReleaseByPrefix(String name) {
     Analysis analysis =
         Analyzer.analyze(

@@ -97,7 +97,8 @@ final class VerifyCommand implements Callable<Integer> {
             source ->
                 schemas.put(
                     source.name(),
-                    new InputSchema(source.sentSchema(), source.timestampFormats())));
+                    new InputSchema(
+                        source.sentSchema(), source.timestampFormats(), source.fieldPaths())));
     InputSchema schema = schemas.get(stream);
     if (schema == null) {
       throw new CommandException(

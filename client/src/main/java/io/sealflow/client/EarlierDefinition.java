@@ -50,6 +50,7 @@ public record EarlierDefinition(
         name ->
             !Objects.equals(
                     earlier.timestampFormats().get(name), source.timestampFormats().get(name))
+                || !Objects.equals(earlier.fieldPaths().get(name), source.fieldPaths().get(name))
                 || (earlier.hasOtherZoneRules(source)
                     && source
                         .schema()

@@ -195,7 +195,8 @@ final class SimulatedControlPlane {
             null,
             groups,
             0,
-            List.of());
+            List.of(),
+            Map.of());
     deploy(
         new Topology(
             base.name(),

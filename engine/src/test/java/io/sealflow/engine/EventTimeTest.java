@@ -4,7 +4,12 @@ import static io.sealflow.engine.PipelineFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.model.RuleVersion;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
@@ -12,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The settings {@code every}, {@code ttl}, {@code rolling} and {@code session}, and {@code lag}.
+ * The settings {@code every}, {@code ttl}, {@code rolling}, {@code session} and {@code stream}, and
+ * {@code lag}.
  */
 class EventTimeTest {
   private static final long LIMIT_BYTES = 16 << 10;
@@ -72,6 +79,61 @@ class EventTimeTest {
     test.pipeline.finish();
 
     assertThat(test.drainAndRead("result")).map(row -> row.get(6)).containsExactly(9L, null);
+  }
+
+  /** Rates and payments wait at each change of the shard count, and most rates are on disk. */
+  @Test
+  void everyShardOfALookupHasTheWholeStream() throws IOException {
+    String text = createText("lookup, input: events, stream: others, on: [key]");
+    PipelineFixture test = new PipelineFixture(text, Map.of("shards", "2"), LIMIT_BYTES);
+    test.append(
+        "others", LongStream.range(0, 3000).flatMap(key -> LongStream.of(0, key, -key)).toArray());
+    for (long second = 1; second <= 5; second++) {
+      long time = second * 1000;
+      test.append("others", time + 300, 0, second);
+      test.append(
+          "events",
+          LongStream.range(0, 600)
+              .flatMap(index -> LongStream.of(time + index, index % 2 * (time * 2 / 5 + index), 0))
+              .toArray());
+      test.pipeline.seal("others", SealMap.ofAllKeys(time));
+      sealAndRead(test, time);
+      assertThat(test.pipeline.findDivergentOutputs()).isEmpty();
+      int shardCount = List.of(5, 3, 1, 4, 2).get((int) second - 1);
+      test.applyChange(
+          Bundles.create(
+              PipelineFixture.getText(text),
+              Map.of("shards", String.valueOf(shardCount), "estimate_rates", "false")));
+      assertThat(test.pipeline.getPartitionCount()).isEqualTo(3000L * shardCount);
+    }
+    test.pipeline.finish();
+
+    assertThat(test.drainAndRead("result"))
+        .hasSize(3000)
+        .allSatisfy(
+            row -> {
+              long key = (Long) row.get(1);
+              assertThat(row.get(6))
+                  .isEqualTo(key == 0 ? ((Long) row.getFirst() - 300) / 1000 : -key);
+            });
+  }
+
+  @Test
+  void lookupSpreadsTheRecordsOfOneKey() {
+    CompiledPipeline compiled =
+        PipelineFixture.compilePipeline(
+            createText("lookup, input: events, stream: others, on: [key]"), RuleVersion.CURRENT, 4);
+    BatchBuilder events = new BatchBuilder(compiled.getTopology().sources().getFirst().schema());
+    LongStream.range(0, 1000).forEach(time -> events.addRow(createRow(time, 1, 0)));
+
+    var evaluation =
+        compiled
+            .createEvaluator(new LogGroup(LogGroup.Kind.SOURCE, 0))
+            .evaluate(List.of(BatchCodec.encode(events.build())));
+
+    assertThat(compiled.getTopology().stages().getFirst().shardCount()).isEqualTo(4);
+    assertThat(IntStream.range(0, 4).map(shard -> evaluation.getRows(0, shard).rowCount()))
+        .allMatch(count -> count > 200);
   }
 
   @Test
@@ -270,6 +332,8 @@ class EventTimeTest {
         SESSIONS + ", emit: running; emitted when it ends",
         EXPIRING + ", force_order: true; remove 'force_order'",
         "join, kind: anti, inputs: {left: events, right: others}, on: [key], ttl: 1s; set 'release: prefix'",
+        "lookup, input: events, stream: unsealed, on: [key]; `unsealed` has no seal",
+        "lookup, input: events, stream: others, table: t.csv, on: [key]; remove 'table'",
         "distinct, input: unsealed, by: [key], ttl: 1s; `unsealed` has no seal",
         "distinct, input: keyed, by: [key], ttl: 1s; sealed without a time"
       })

@@ -55,6 +55,8 @@ public sealed interface Component {
       return "rolling";
     } else if (timing().hasSessions()) {
       return "session";
+    } else if (broadcastsRight()) {
+      return "stream";
     } else if (signature().ttlMillis() > 0) {
       return "ttl";
     }
@@ -67,8 +69,19 @@ public sealed interface Component {
         signature().ttlMillis(), Math.max(timing().rollingMillis(), timing().sessionGapMillis()));
   }
 
+  /**
+   * Returns whether every shard gets all records of the second input, as for a {@code lookup} of a
+   * stream.
+   */
+  default boolean broadcastsRight() {
+    return false;
+  }
+
   /** Returns the value of {@code type} in the pipeline file. */
   default String getTypeName() {
+    if (broadcastsRight()) {
+      return "lookup";
+    }
     return this instanceof Mapping ? "map" : getClass().getSimpleName().toLowerCase(Locale.ROOT);
   }
 
@@ -102,9 +115,15 @@ public sealed interface Component {
 
   /**
    * Emits the left fields, then (unless ANTI) the right fields other than {@code on}, in schema
-   * order. Input 0 is left and input 1 is right. A null in {@code on} matches nothing.
+   * order. Input 0 is left and input 1 is right. A null in {@code on} matches nothing. A {@code
+   * lookup} of a stream is a LATEST join that broadcasts its right input.
    */
-  record Join(Signature signature, JoinKind kind, List<String> on, @Nullable JoinInterval interval)
+  record Join(
+      Signature signature,
+      JoinKind kind,
+      List<String> on,
+      @Nullable JoinInterval interval,
+      boolean broadcastsRight)
       implements Component {
     /**
      * Maps each output field that comes from the right input, other than {@code on}, to its origin.

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What components of all types have in common.
  *
- * @param inputs in position order. Built-ins name them "input"; "left" and "right"; or, in a union,
- *     "input1", "input2", ...
+ * @param inputs in position order. Built-ins name them "input"; "left" and "right", also in a
+ *     lookup of a stream; or, in a union, "input1", "input2", ...
  * @param outputs a built-in has one, named "output"
  * @param paths a threshold's path is OW here; the analyzer relabels it CW if it is monotone
  * @param orderBy the explicit {@code order_by}, or empty

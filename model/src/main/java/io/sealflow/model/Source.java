@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sentSchema the fields that producers send
  * @param timestampFormats by field name, for the sent fields that declare a unit or a time zone
+ * @param fieldPaths by field name, the {@code path} of the sent fields that declare one
  * @param derived computed fields; each is resolved against {@code schema} and reads only earlier
  *     fields
  * @param schema the sent fields, then the derived fields
@@ -29,6 +30,7 @@ public record Source(
     Position position,
     Schema sentSchema,
     Map<String, TimestampFormat> timestampFormats,
+    Map<String, String> fieldPaths,
     List<NamedExpression> derived,
     Schema schema,
     List<String> uniqueFields,

@@ -1,5 +1,6 @@
 package io.sealflow.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -26,13 +27,15 @@ public sealed interface Shuffle {
    * subset i.
    *
    * @param shardFields the fields whose hash selects the shard
+   * @param isBroadcast whether every shard gets every row instead
    */
   record Records(
       String stream,
       List<String> fields,
       List<String> subsets,
       List<String> shardFields,
-      List<Port> ports)
+      List<Port> ports,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isBroadcast)
       implements Shuffle {}
 
   /**

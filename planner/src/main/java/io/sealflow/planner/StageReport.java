@@ -81,6 +81,8 @@ public final class StageReport {
 
   private static String describeShuffle(Shuffle shuffle) {
     return switch (shuffle) {
+      case Shuffle.Records records when records.isBroadcast() ->
+          "%s %s, to every shard".formatted(records.stream(), records.fields());
       case Shuffle.Records records ->
           "%s %s, sharded by %s"
               .formatted(records.stream(), records.fields(), records.shardFields());

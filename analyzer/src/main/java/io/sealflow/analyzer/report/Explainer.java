@@ -169,7 +169,10 @@ final class Explainer {
           + Phrases.joinNames(
               component.prefixTerms().stream().map(SealTerm::source).distinct().toList(), "and")
           + " advance"
-          + describePeriod();
+          + describePeriod()
+          + (component.component().broadcastsRight()
+              ? "; every shard has all of `" + signature.inputs().getLast().stream() + "`"
+              : "");
     }
     return component.gate().isEmpty()
         ? "it waits for the end of " + sources

@@ -140,7 +140,8 @@ public final class FileRun implements AutoCloseable {
               null,
               List.of(),
               0,
-              source.zones()));
+              source.zones(),
+              source.fieldPaths()));
     }
     List<Sink> sinks =
         topology.sinks().stream().map(sink -> sink.withRetention(Sink.UNTIL_CONSUMED)).toList();

@@ -90,7 +90,8 @@ public final class OriginEvaluator implements FeedEvaluator {
         // Only a table has its sink ordered, and one log must then hold each of its keys.
         List<String> shardFields = stage.mode().isOrdered() ? getSinkKey(sink.stream()) : fields;
         yield compileRecords(
-            new Shuffle.Records(sink.stream(), fields, List.of(), shardFields, List.of()), stage);
+            new Shuffle.Records(sink.stream(), fields, List.of(), shardFields, List.of(), false),
+            stage);
       }
       case Shuffle.Errors _ ->
           (streams, shardCount) -> {
@@ -121,7 +122,7 @@ public final class OriginEvaluator implements FeedEvaluator {
     int[] shardColumns =
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
-    boolean isInherited = stage.mode() == Stage.Mode.INHERITED_ORDER;
+    boolean isUndivided = stage.mode() == Stage.Mode.INHERITED_ORDER || records.isBroadcast();
     return (streams, shardCount) -> {
       Rows rows = streams.getVersionedRows(records.stream()).project(columns);
       return FeedRows.divide(
@@ -129,7 +130,7 @@ public final class OriginEvaluator implements FeedEvaluator {
               ? rows
               : rows.appendColumn(() -> createMask(streams, records)),
           shardColumns,
-          isInherited ? 1 : shardCount,
+          isUndivided ? 1 : shardCount,
           () -> streams.getStoredIndexes(records.stream()));
     };
   }

@@ -125,8 +125,9 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
     for (StoredTable.Member member : stored.members()) {
       Map<PartitionTable, Integer> copyCounts = new HashMap<>();
       for (TaskRunner runner : findRunners(member.owner())) {
+        boolean isSkipped = runner.getTask().component().broadcastsRight() && !isBroadcastOrigin();
         for (NamedTable named : runner.getTables()) {
-          if (named.name().equals(member.name())) {
+          if (named.name().equals(member.name()) && !isSkipped) {
             int copyNumber = copyCounts.merge(named.table(), 1, Integer::sum);
             copiers
                 .computeIfAbsent(
@@ -169,7 +170,9 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
 
   private NamedTable.KeyFilter createKeyFilter(TaskRunner runner) {
     List<String> gateFields = runner.getGateFields();
-    return origin.isOwnShard() || keys.shardCount() == 1
+    return origin.isOwnShard()
+            || keys.shardCount() == 1
+            || runner.getTask().component().broadcastsRight()
         ? NamedTable.KeyFilter.ALL
         : partitions -> findOwnRows(runner, partitions, gateFields);
   }
@@ -264,8 +267,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
               Batches.appendColumn(
                   converter.convertFields(stored),
                   storedLayout.convertMask(stored, targetBits, maskBits, ArrayArena.HEAP));
-          rows =
-              Batches.select(rows, findOwnRows(members.getFirst().runner(), rows, layout.fields()));
+          rows = Batches.select(rows, findOwnInput(members.getFirst(), rows, layout.fields()));
           rows =
               layout.selectRows(
                   members.size() == 1 ? Batches.removeLastColumn(rows) : rows, rows, -1);
@@ -384,6 +386,20 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
       return findOwnRows(runner, rows, copiedFields);
     }
     return Batches.getRange(0, keys.contains(origin.keys().getFirstHash()) ? rows.rowCount() : 0);
+  }
+
+  private int[] findOwnInput(Member member, Batch rows, List<String> fields) {
+    return member.runner().getTask().component().broadcastsRight() && member.input().index() == 1
+        ? Batches.getRange(0, isBroadcastOrigin() ? rows.rowCount() : 0)
+        : findOwnRows(member.runner(), rows, fields);
+  }
+
+  /**
+   * All old shards have the rows and the state of a broadcast input, so this shard takes them from
+   * one.
+   */
+  private boolean isBroadcastOrigin() {
+    return origin.keys().contains(keys.getFirstHash());
   }
 
   /** Returns the rows that belong to this shard; {@code fields} names the leading columns. */

@@ -134,7 +134,9 @@ public final class ShardEngine implements StageEngine {
               cache.addTable(
                   tables.stream().filter(named -> named.table().equals(table)).toList(),
                   new ShardKey(
-                      fields, keys -> Sharding.computeHashes(keys, ArrayArena.HEAP), hashes));
+                      fields,
+                      keys -> Sharding.computeHashes(keys, ArrayArena.HEAP),
+                      runner.getTask().component().broadcastsRight() ? HashRange.ALL : hashes));
             });
   }
 

@@ -69,7 +69,9 @@ final class StageInputs {
       Task task = runner.getTask();
       Task.Input input = task.inputs().get(port.input());
       Member member = new Member(runner, input);
-      shardFields.put(runner, records.shardFields());
+      if (!records.isBroadcast()) {
+        shardFields.put(runner, records.shardFields());
+      }
       List<Field> laneFields = LaneKey.findFields(List.of(member));
       if (!input.handling().isBuffered() && runner.isTableShared()) {
         // The owner of a shared table gets its rows through the task that shares it.

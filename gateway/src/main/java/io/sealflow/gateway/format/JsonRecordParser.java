@@ -31,6 +31,7 @@ public final class JsonRecordParser {
 
   private final RowAssembler assembler;
   private final FieldNames names;
+  private final JsonMembers members;
   private final NestedValues nestedValues;
 
   /** The fewest fields of a schema under which the text may have been sent. */
@@ -40,8 +41,11 @@ public final class JsonRecordParser {
 
   // Of the record in progress.
   private final BitSet exactFields = new BitSet();
-  private final List<String> misspeltKeys = new ArrayList<>();
+  private final List<Misspelling> misspellings = new ArrayList<>();
   private boolean hasNestedValues;
+
+  /** An unknown key that resembles the one of {@code member}. */
+  private record Misspelling(String key, JsonMembers.Member member) {}
 
   /** Passes rows to {@code consumer} when a batch is full and at each {@link #flush}. */
   public JsonRecordParser(InputSchema schema, Consumer<ParsedRows> consumer) {
@@ -51,7 +55,8 @@ public final class JsonRecordParser {
   JsonRecordParser(RowAssembler assembler) {
     this.assembler = assembler;
     names = new FieldNames(assembler.getSchema());
-    nestedValues = new NestedValues(assembler, names);
+    members = JsonMembers.createRoot(assembler.getSchema(), assembler.fieldPaths);
+    nestedValues = new NestedValues(assembler, names, members);
     minFieldCount =
         assembler.earlierSchemas.stream()
             .mapToInt(Schema::size)
@@ -75,7 +80,7 @@ public final class JsonRecordParser {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         assembler.failRecord("the record is not a JSON object");
       } else {
-        readMembers(parser);
+        readRecord(parser);
         if (parser.nextToken() != null) {
           assembler.failRecord("text follows the JSON object");
         } else if (hasNestedValues && nestedValues.hasAbsentOptionalField()) {
@@ -111,26 +116,47 @@ public final class JsonRecordParser {
     assembler.flush();
   }
 
-  private void readMembers(JsonParser parser) throws IOException {
+  private void readRecord(JsonParser parser) throws IOException {
     exactFields.clear();
-    misspeltKeys.clear();
+    misspellings.clear();
     hasNestedValues = false;
+    readMembers(parser, members);
+    misspellings.forEach(this::checkSpelling);
+  }
+
+  private void readMembers(JsonParser parser, JsonMembers object) throws IOException {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      FieldNames.Match match = names.matchName(name);
-      int field = match.field();
+      FieldNames.Match match = object.matchKey(name);
       hasNestedValues |= parser.nextToken().isStructStart();
-      if (match.isExact() && !exactFields.get(field)) {
-        exactFields.set(field);
-        assembler.clearField(field);
+      if (match.field() != FieldNames.UNKNOWN) {
+        readMember(parser, object.getMember(match.field()), match.isExact());
       }
-      if (match.isExact() || (field != FieldNames.UNKNOWN && !exactFields.get(field))) {
-        readValue(parser, field);
-      } else if (!match.misspeltFields().isEmpty()) {
-        misspeltKeys.add(name);
+      for (int index : match.misspeltFields()) {
+        misspellings.add(new Misspelling(name, object.getMember(index)));
       }
       parser.skipChildren();
     }
-    misspeltKeys.forEach(this::checkSpelling);
+  }
+
+  private void readMember(JsonParser parser, JsonMembers.Member member, boolean isExact)
+      throws IOException {
+    JsonMembers object = member.object();
+    if (object == null) {
+      int field = member.fields().getFirst();
+      if (isExact && !exactFields.get(field)) {
+        exactFields.set(field);
+        assembler.clearField(field);
+      }
+      if (isExact || !exactFields.get(field)) {
+        readValue(parser, field);
+      }
+    } else if (parser.currentToken() == JsonToken.START_OBJECT) {
+      readMembers(parser, object);
+    } else if (parser.currentToken() != JsonToken.VALUE_NULL) {
+      String reason =
+          "'" + ValueText.abbreviateText(parser.currentName()) + "' on its path is not an object";
+      member.fields().forEach(field -> assembler.failField(field, reason));
+    }
   }
 
   private void readValue(JsonParser parser, int field) throws IOException {
@@ -140,17 +166,19 @@ public final class JsonRecordParser {
       assembler.setText(
           field, parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
     } else {
-      assembler.failField(field, "the value is an object or an array");
+      assembler.failField(
+          field,
+          "the value is an object or an array; a field can read a value within an object by 'path'");
     }
   }
 
-  private void checkSpelling(String key) {
-    for (int field : names.matchName(key).misspeltFields()) {
-      if (assembler.isAbsent(field)) {
+  private void checkSpelling(Misspelling misspelling) {
+    for (int field : misspelling.member.fields()) {
+      if (assembler.isAbsent(field) && assembler.getField(field).optional()) {
         assembler.failField(
             field,
             "it is absent, and the key '%s' is no field. Correct the key, or declare it as an optional field too"
-                .formatted(ValueText.abbreviateText(key)));
+                .formatted(ValueText.abbreviateText(misspelling.key)));
       }
     }
   }

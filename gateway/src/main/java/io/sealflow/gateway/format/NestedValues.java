@@ -20,8 +20,10 @@ final class NestedValues {
 
   private final RowAssembler assembler;
   private final FieldNames names;
+  private final JsonMembers members;
 
-  NestedValues(RowAssembler assembler, FieldNames names) {
+  NestedValues(RowAssembler assembler, FieldNames names, JsonMembers members) {
+    this.members = members;
     this.assembler = assembler;
     this.names = names;
   }
@@ -40,7 +42,8 @@ final class NestedValues {
     for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
       if (token.isScalarValue()
           && token != JsonToken.VALUE_NULL
-          && parser.getParsingContext().getNestingDepth() > 1) {
+          && parser.getParsingContext().getNestingDepth() > 1
+          && !members.readsValue(parser.getParsingContext())) {
         checkPathSuffixes(parser.getParsingContext());
       }
     }
@@ -72,13 +75,15 @@ final class NestedValues {
       if (isAbsentAndOptional(field)) {
         assembler.failField(
             field,
-            "it is absent, and the nested value at '%s' is not read. Move the value to a key of the record itself, or set that key to null"
+            "it is absent, and the nested value at '%s' is not read. Declare the field's 'path', or set its key to null"
                 .formatted(ValueText.abbreviateText(value.pathAsPointer().toString())));
       }
     }
   }
 
   private boolean isAbsentAndOptional(int field) {
-    return assembler.isAbsent(field) && assembler.getField(field).optional();
+    return assembler.isAbsent(field)
+        && assembler.getField(field).optional()
+        && !assembler.fieldPaths.containsKey(assembler.getField(field).name());
   }
 }

@@ -74,7 +74,8 @@ public final class RecordInput {
         allowsEarlierHeader
             ? source.earlierInputs().stream().map(Source.InputDefinition::schema).toList()
             : List.of(),
-        source.zones());
+        source.zones(),
+        source.fieldPaths());
   }
 
   /**
@@ -147,7 +148,7 @@ public final class RecordInput {
     reader.mark(2 * MAX_RECORD_LENGTH);
     for (Schema schema : schemas.reversed()) {
       try {
-        CsvHeader header = CsvHeader.parse(text, line, reader, schema, true);
+        CsvHeader header = CsvHeader.parse(text, line, reader, schema, assembler.fieldPaths, true);
         // The earlier mark would enlarge the reader's buffer.
         reader.mark(0);
         return new ParsedHeader(header, violation);

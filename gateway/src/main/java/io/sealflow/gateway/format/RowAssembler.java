@@ -13,6 +13,7 @@ import io.sealflow.protocol.batch.ColumnBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +54,13 @@ final class RowAssembler {
 
   final boolean allowsEmptySurplusCells;
   final List<Schema> earlierSchemas;
+  final Map<String, String> fieldPaths;
   @Nullable String headerViolation;
 
   RowAssembler(InputSchema input, Consumer<ParsedRows> consumer) {
     allowsEmptySurplusCells = input.allowsEmptySurplusCells();
     earlierSchemas = input.earlierSchemas();
+    fieldPaths = input.fieldPaths();
     schema = input.schema();
     this.consumer = consumer;
     fields = schema.fields().toArray(Field[]::new);

@@ -95,7 +95,8 @@ final class ProducerSessions {
   /** Returns whether both sources parse each record to the same values. */
   private static boolean hasSameInput(Source first, Source second) {
     return first.schema().equals(second.schema())
-        && first.timestampFormats().equals(second.timestampFormats());
+        && first.timestampFormats().equals(second.timestampFormats())
+        && first.fieldPaths().equals(second.fieldPaths());
   }
 
   /**

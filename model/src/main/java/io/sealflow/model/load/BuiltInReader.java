@@ -62,7 +62,7 @@ final class BuiltInReader {
       case FILTER -> readFilter();
       case MAP -> readMap();
       case UNION -> readUnion();
-      case LOOKUP -> readLookup();
+      case LOOKUP -> inputs.size() == 1 ? readTableLookup() : readStreamLookup();
       case DISTINCT -> readDistinct();
       case JOIN -> readJoin();
       case AGGREGATE -> readAggregate();
@@ -132,7 +132,22 @@ final class BuiltInReader {
         .withOptional(optional);
   }
 
-  private Component readLookup() {
+  private Component readStreamLookup() {
+    rejectKeys(List.of("table", "fields"), "a lookup of a 'stream' has that stream's fields");
+    return readJoin(Component.JoinKind.LATEST);
+  }
+
+  private void rejectKeys(List<String> keys, String reason) {
+    for (String key : keys) {
+      if (section.find(key) != null) {
+        throw ErrorCode.INVALID_VALUE.createException(
+            section.require(key).position(), reason + "; remove '" + key + "'");
+      }
+    }
+  }
+
+  private Component readTableLookup() {
+    rejectKeys(List.of("ttl"), "a lookup of a 'table' has no state");
     InputSchema declared = values.readInputSchema(section.require("fields"), "fields");
     List<String> on = readKey("on");
     Schema tableSchema =
@@ -199,10 +214,13 @@ final class BuiltInReader {
 
   private Component readJoin() {
     Node kindNode = section.find("kind");
-    Component.JoinKind kind =
+    return readJoin(
         kindNode == null
             ? Component.JoinKind.INNER
-            : kindNode.asEnum("kind", Component.JoinKind.class);
+            : kindNode.asEnum("kind", Component.JoinKind.class));
+  }
+
+  private Component readJoin(Component.JoinKind kind) {
     Signature.Input right = inputs.get(1);
     List<String> on = readKey("on");
     Position position = section.require("on").position();
@@ -246,7 +264,8 @@ final class BuiltInReader {
                 false)),
         kind,
         on,
-        new TimeRangeReader(section, values.errors()).readInterval(inputs, kind));
+        new TimeRangeReader(section, values.errors()).readInterval(inputs, kind),
+        definition.type() == ComponentType.LOOKUP);
   }
 
   private Component readAggregate() {

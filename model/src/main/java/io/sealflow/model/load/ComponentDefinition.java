@@ -58,7 +58,13 @@ record ComponentDefinition(
         inputs.put("left", sides.require("left").asScalar("left"));
         inputs.put("right", sides.require("right").asScalar("right"));
       }
-      default -> inputs.put("input", section.require("input").asScalar("input"));
+      default -> {
+        Node stream = type == ComponentType.LOOKUP ? section.find("stream") : null;
+        inputs.put(stream == null ? "input" : "left", section.require("input").asScalar("input"));
+        if (stream != null) {
+          inputs.put("right", stream.asScalar("stream"));
+        }
+      }
     }
     return inputs;
   }

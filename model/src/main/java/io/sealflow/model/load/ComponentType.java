@@ -7,7 +7,7 @@ enum ComponentType {
   FILTER("input where"),
   MAP("input select add"),
   UNION("inputs"),
-  LOOKUP("input table fields on"),
+  LOOKUP("input table fields on stream ttl"),
   DISTINCT("input by ttl"),
   JOIN("inputs on kind interval ttl"),
   AGGREGATE("input by compute having emit every sliding rolling session ttl"),

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Reads the keys for which a built-in applies its records in the order of a sealed time. */
 record EventTimeReader(ComponentDefinition definition, ErrorCollector errors) {
-  private static final List<String> KEYS = List.of("rolling", "session", "ttl", "every");
+  private static final List<String> KEYS = List.of("rolling", "session", "stream", "ttl", "every");
 
   /** The keys by which a component frees its state itself. It can have only one. */
   private static final List<String> EXCLUSIVE_KEYS =

@@ -9,7 +9,10 @@ import io.sealflow.model.text.InputSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one entry of {@code sources}. */
@@ -23,6 +26,10 @@ final class SourceReader {
           "session_timeout",
           "seal_period",
           "max_seal_lead");
+
+  /** Excludes the root and the array indexes of JSONPath, which would be read as keys. */
+  private static final Pattern PATH =
+      Pattern.compile("(?!\\$\\.)[^.\\[\\]]+(\\.[^.\\[\\]]+){0,15}");
 
   private final ValueReader values;
   private final ErrorCollector errors;
@@ -45,7 +52,7 @@ final class SourceReader {
       throw ErrorCode.INVALID_VALUE.createException(
           fieldsNode.position(), "'fields' is empty; a source needs at least one field");
     }
-    InputSchema input = values.readInputSchema(fieldsNode, "fields", "unique");
+    InputSchema input = values.readInputSchema(fieldsNode, "fields", "unique", "path");
     Schema sentSchema = input.schema();
     Schema schema = sentSchema;
     List<NamedExpression> derived = new ArrayList<>();
@@ -69,6 +76,7 @@ final class SourceReader {
         name.position(),
         sentSchema,
         input.timestampFormats(),
+        readPaths(fieldsNode.asMapping("fields"), sentSchema),
         List.copyOf(derived),
         schema,
         sentSchema.fields().stream()
@@ -78,6 +86,44 @@ final class SourceReader {
         seal,
         new ProducersReader(errors, seal != null && seal.time() == null).readProducers(section),
         readMaxSealLead());
+  }
+
+  /** No field's value can be that of another field, or lie within it. */
+  private Map<String, String> readPaths(Node.Mapping fields, Schema schema) {
+    Map<String, String> paths = new TreeMap<>();
+    for (String field : schema.getNames()) {
+      if (fields.find(field) instanceof Node.Mapping details && details.find("path") != null) {
+        errors.tryRun(() -> paths.put(field, readPath(details.require("path"))));
+      }
+    }
+    paths.forEach(
+        (field, path) ->
+            schema.getNames().stream()
+                .filter(
+                    other ->
+                        !other.equals(field) && overlap(path, paths.getOrDefault(other, other)))
+                .findFirst()
+                .ifPresent(
+                    other ->
+                        errors.add(
+                            ErrorCode.INVALID_VALUE,
+                            fields.require(field).position(),
+                            "the path '%s' of '%s' overlaps the value of '%s'; to copy a field, use 'derived'"
+                                .formatted(path, field, other))));
+    return paths;
+  }
+
+  private static String readPath(Node node) {
+    String path = node.asScalar("path").text();
+    if (!PATH.matcher(path).matches()) {
+      throw node.createMismatch(
+          "path", "up to 16 keys of objects with dots between them, such as card.id");
+    }
+    return path;
+  }
+
+  private static boolean overlap(String first, String second) {
+    return (first + ".").startsWith(second + ".") || (second + ".").startsWith(first + ".");
   }
 
   private boolean isUnique(Node.Mapping fields, Field field) {

@@ -104,6 +104,7 @@ final class TableReader {
             headerLine,
             reader,
             new Schema(schema.fields().stream().map(field -> field.withOptional(false)).toList()),
+            Map.of(),
             rules.isAtLeast(RuleVersion.V3));
     List<TableColumnBuilder> builders =
         schema.fields().stream().map(field -> new TableColumnBuilder(field.type())).toList();

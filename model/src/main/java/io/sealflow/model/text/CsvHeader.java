@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +59,14 @@ public record CsvHeader(
    * @throws IllegalArgumentException if a column is repeated, or that of a required field is absent
    */
   public static CsvHeader parse(
-      String firstLine, long line, BufferedReader reader, Schema schema, boolean respectsQuotes)
+      String firstLine,
+      long line,
+      BufferedReader reader,
+      Schema schema,
+      Map<String, String> fieldPaths,
+      boolean respectsQuotes)
       throws IOException {
-    FieldNames names = new FieldNames(schema);
+    FieldNames names = new FieldNames(schema, fieldPaths);
     String text = firstLine;
     Candidate candidate = selectCandidate(text, line, names, respectsQuotes);
     while (candidate.hasUnclosedQuote) {

@@ -33,6 +33,23 @@ public final class FieldNames {
   private final Map<String, Match> matches = new HashMap<>();
   private final Map<String, Integer> normalizedIndexes = new HashMap<>();
 
+  /** As {@link #FieldNames(Schema)}, for columns. A field's path outranks its name. */
+  FieldNames(Schema schema, Map<String, String> fieldPaths) {
+    this(schema);
+    fieldPaths
+        .keySet()
+        .forEach(
+            name ->
+                matches.computeIfPresent(
+                    name, (_, match) -> new Match(match.field, false, List.of())));
+    fieldPaths.forEach(
+        (name, path) -> {
+          if (schema.indexOf(name) >= 0) {
+            matches.put(path, new Match(schema.indexOf(name), true, List.of()));
+          }
+        });
+  }
+
   public FieldNames(Schema schema) {
     this.schema = schema;
     for (int field = 0; field < schema.size(); field++) {

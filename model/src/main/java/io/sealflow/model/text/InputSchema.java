@@ -15,15 +15,29 @@ import java.util.Map;
  * @param earlierSchemas those under which the text may have been sent before. A CSV header that
  *     only they accept makes each row malformed, instead of the text unreadable.
  * @param zones the rules that the deployment has stored
+ * @param fieldPaths by field name, the keys that lead to its value, with dots between them
  */
 public record InputSchema(
     Schema schema,
     Map<String, TimestampFormat> timestampFormats,
     boolean allowsEmptySurplusCells,
     List<Schema> earlierSchemas,
-    List<StoredZone> zones) {
+    List<StoredZone> zones,
+    Map<String, String> fieldPaths) {
   public InputSchema(Schema schema, Map<String, TimestampFormat> timestampFormats) {
-    this(schema, timestampFormats, false, List.of(), List.of());
+    this(schema, timestampFormats, Map.of());
+  }
+
+  public InputSchema(
+      Schema schema,
+      Map<String, TimestampFormat> timestampFormats,
+      Map<String, String> fieldPaths) {
+    this(schema, timestampFormats, false, List.of(), List.of(), fieldPaths);
+  }
+
+  /** Returns the keys of {@code path}. */
+  public static List<String> splitPath(String path) {
+    return List.of(path.split("\\.", -1));
   }
 
   public static InputSchema of(Schema schema) {

@@ -47,7 +47,7 @@ abstract class QueuedAggregate implements RollingAggregate {
         hasValues ? Batch.of(rowCount, chunk.times(), argument) : Batch.of(rowCount, chunk.times());
     RowQueue.Partitions partitions = chunk.partitions();
     Slots slots = partitions.slots();
-    queue.prefetchTails(slots);
+    queue.prefetchEnds(slots);
     for (int row = 0; row < rowCount; row++) {
       while (queue.getSize(slots, row) > 0
           && chunk.excludesTime(queue.getFirstTime(slots, row), row)) {

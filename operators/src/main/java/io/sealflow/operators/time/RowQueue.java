@@ -61,8 +61,9 @@ public final class RowQueue {
             context, name, List.of(), pageLayout -> pageLayout.addRowList("rows", columns));
   }
 
-  /** Loads the ends that {@link #addLast} writes into the processor's cache. */
-  public void prefetchTails(Slots slots) {
+  /** Loads the lists at both ends into the processor's cache. */
+  public void prefetchEnds(Slots slots) {
+    slots.prefetchRowLists(headObject);
     slots.prefetchRowLists(tailObject);
   }
 

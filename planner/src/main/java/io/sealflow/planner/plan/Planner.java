@@ -188,7 +188,8 @@ public final class Planner {
         null,
         producers.groups().stream().map(Planner::createGroup).toList(),
         toMillis(producers.sealPeriod()),
-        pipeline.zones());
+        pipeline.zones(),
+        source.fieldPaths());
   }
 
   private static ProducerGroup createGroup(Producers.Group group) {

@@ -89,6 +89,6 @@ final class ShardCounts {
     return options.coordination() != PlannerOptions.CoordinationMode.GLOBAL_ORDER
         && (analysis.isStateless()
             ? analysis.coordination() == Coordination.NONE
-            : !owner.gate().isEmpty());
+            : !owner.gate().isEmpty() || owner.component().broadcastsRight());
   }
 }

@@ -67,6 +67,8 @@ final class ShufflePlanner {
     return others.size() < MAX_PORT_COUNT
         && getAncestors(port).contains(getInput(others.getFirst()).stream())
         && getMinVersion(port) == getMinVersion(others.getFirst())
+        && !broadcastsRight(port)
+        && !broadcastsRight(others.getFirst())
         && others.stream().noneMatch(other -> other.task() == port.task());
   }
 
@@ -98,10 +100,25 @@ final class ShufflePlanner {
             .distinct()
             .toList(),
         getShardFields(ports.getFirst()),
-        List.copyOf(ports));
+        List.copyOf(ports),
+        isBroadcast(ports.getFirst()));
+  }
+
+  private boolean broadcastsRight(Port port) {
+    return group.tasks().get(port.task()).component().broadcastsRight();
+  }
+
+  private boolean isBroadcast(Port port) {
+    return broadcastsRight(port) && port.input() == 1;
   }
 
   private List<String> getShardFields(Port port) {
+    if (broadcastsRight(port)) {
+      // Any shard can answer any record, so the records of a frequent key are spread too.
+      return isBroadcast(port)
+          ? List.of()
+          : group.tasks().get(port.task()).component().getInputs().getFirst().schema().getNames();
+    }
     return Objects.requireNonNullElseGet(
         group.inheritedShardFields(),
         () -> StageGrouper.getShardFields(graph, group.tasks().get(port.task()), getInput(port)));

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param namedGroups empty if no version of the pipeline file has named groups
  * @param sealPeriodMillis of leases and of groups without their own, or 0 if it is not declared
  * @param zones the rules by which senders parse local times of the zones that the pipeline names
+ * @param fieldPaths by field name, the {@code path} of the fields that declare one
  */
 public record Source(
     String name,
@@ -41,13 +42,16 @@ public record Source(
     @SinceRevision(3) @Nullable Boolean hasUnrecordedInputs,
     @SinceRevision(4) List<ProducerGroup> namedGroups,
     @SinceRevision(4) long sealPeriodMillis,
-    @SinceRevision(4) List<StoredZone> zones) {
+    @SinceRevision(4) List<StoredZone> zones,
+    @SinceRevision(4) Map<String, String> fieldPaths) {
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(
       Schema schema,
       Map<String, TimestampFormat> timestampFormats,
-      @SinceRevision(4) List<StoredZone> zones) {
+      @SinceRevision(4) List<StoredZone> zones,
+      @SinceRevision(4) Map<String, String> fieldPaths) {
     public InputDefinition {
+      fieldPaths = Objects.requireNonNullElse(fieldPaths, Map.of());
       zones = Objects.requireNonNullElse(zones, List.of());
     }
 
@@ -69,6 +73,7 @@ public record Source(
         maxSealLeadMillis == 0 ? DEFAULT_MAX_SEAL_LEAD.toMillis() : maxSealLeadMillis;
     earlierInputs = Objects.requireNonNullElse(earlierInputs, List.of());
     namedGroups = Objects.requireNonNullElse(namedGroups, List.of());
+    fieldPaths = Objects.requireNonNullElse(fieldPaths, Map.of());
     zones = Objects.requireNonNullElse(zones, List.of());
   }
 
@@ -92,7 +97,8 @@ public record Source(
         null,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /**
@@ -112,7 +118,8 @@ public record Source(
         Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0),
         namedGroups,
         sealPeriodMillis,
-        zones);
+        zones,
+        fieldPaths);
   }
 
   /** Returns the named groups or, without them, the initial producers as one group. */

@@ -40,9 +40,11 @@ public final class SourceEvolution {
     }
     List<Source.InputDefinition> earlierInputs = new ArrayList<>(stored.earlierInputs());
     var storedInput =
-        new Source.InputDefinition(stored.schema(), stored.timestampFormats(), stored.zones());
+        new Source.InputDefinition(
+            stored.schema(), stored.timestampFormats(), stored.zones(), stored.fieldPaths());
     if (!fields.equals(stored.schema().fields())
         || storedInput.hasOtherZoneRules(declared)
+        || !declared.fieldPaths().equals(stored.fieldPaths())
         || !declared.timestampFormats().equals(stored.timestampFormats())) {
       earlierInputs.add(storedInput);
     }
@@ -58,7 +60,8 @@ public final class SourceEvolution {
         stored.hasUnrecordedInputs(),
         stored.namedGroups().isEmpty() ? declared.namedGroups() : declared.listProducerGroups(),
         declared.sealPeriodMillis(),
-        declared.zones());
+        declared.zones(),
+        declared.fieldPaths());
   }
 
   /**

@@ -5,8 +5,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /**
- * Built-ins with {@code ttl}, {@code every}, {@code rolling} or {@code session}, over the fields of
- * {@link RandomSources}.
+ * Built-ins with {@code ttl}, {@code every}, {@code rolling}, {@code session} or {@code stream},
+ * over the fields of {@link RandomSources}.
  */
 record RandomEventTimeComponents(Random random, String input, List<String> gate, String time) {
   /** Returns a component definition, which the analyzer may reject. */
@@ -19,7 +19,7 @@ record RandomEventTimeComponents(Random random, String input, List<String> gate,
                 choose("", "", ", order_by: [" + time + "]", ", order_by: [" + time + ", v desc]"));
     String ttl = ", ttl: " + chooseDuration();
     String every = ", every: " + chooseDuration();
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
       case 0 -> head + choose("distinct", "deduplicate", "sequence") + ttl;
       case 1 ->
           head
@@ -34,6 +34,9 @@ record RandomEventTimeComponents(Random random, String input, List<String> gate,
                       choose("", ", select: {ts: ts, v: sum(v)}"),
                       ttl);
       case 2, 3 -> createJoin(otherInput) + ttl;
+      case 12, 13 ->
+          "type: lookup, input: %s, stream: %s, on: %s%s"
+              .formatted(input, otherInput, gate, choose("", "", ttl));
       case 4, 5, 6 ->
           head
               + "aggregate, emit: running"
