@@ -8,18 +8,21 @@ import io.sealflow.analyzer.report.DotReport;
 import io.sealflow.analyzer.report.HtmlReport;
 import io.sealflow.analyzer.report.JsonReport;
 import io.sealflow.analyzer.report.Report;
+import io.sealflow.analyzer.report.StateSizes;
 import io.sealflow.analyzer.report.TextReport;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.planner.StageReport;
+import io.sealflow.planner.StateLayouts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -74,6 +77,18 @@ final class AnalyzeCommand implements Callable<Integer> {
       description = "A jar of custom components that declare their paths with annotations.")
   List<Path> jars = new ArrayList<>();
 
+  @Option(
+      names = "--rate",
+      paramLabel = "SOURCE=N",
+      description = "Records per second of a source or stream, which bound the state.")
+  Map<String, Double> rates = new LinkedHashMap<>();
+
+  @Option(
+      names = "--keys",
+      paramLabel = "FIELD=N",
+      description = "The distinct values of a key field. Default: one for each record.")
+  Map<String, Double> valueCounts = new LinkedHashMap<>();
+
   @Override
   public Integer call() throws IOException {
     if (showStages && format != Format.TEXT) {
@@ -118,7 +133,13 @@ final class AnalyzeCommand implements Callable<Integer> {
       Analysis analysis = Analyzer.analyze(document.resolve());
       return new Report(
           analysis,
-          (noAdvice || format == Format.DOT) ? Map.of() : Advisor.findAdvice(document, analysis));
+          (noAdvice || format == Format.DOT) ? Map.of() : Advisor.findAdvice(document, analysis),
+          analysis.hasErrors()
+              ? Map.of()
+              : StateSizes.estimate(
+                  analysis,
+                  new StateLayouts(analysis, classLoader),
+                  new StateSizes.Traffic(rates, valueCounts)));
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The report for programs. It uses the streaming API, because data binding would double the
@@ -91,6 +92,7 @@ public final class JsonReport {
     json.writeStringField("anomaly", explanation.anomaly());
     json.writeStringField("state_bound", explanation.stateBound().name().toLowerCase(Locale.ROOT));
     json.writeStringField("state", explanation.state());
+    writeStateSize(report.getStateSizes().get(component.getName()));
     json.writeArrayFieldStart("awaits");
     for (Explanation.AwaitedSource source : explanation.awaitedSources()) {
       json.writeStartObject();
@@ -115,6 +117,19 @@ public final class JsonReport {
         "outputs",
         component.component().getOutputs().stream().map(Signature.Output::stream).toList());
     writeStrings("derivation", explanation.derivation());
+    json.writeEndObject();
+  }
+
+  private void writeStateSize(@Nullable StateSize size) throws IOException {
+    if (size == null) {
+      json.writeNullField("state_size");
+      return;
+    }
+    json.writeObjectFieldStart("state_size");
+    json.writeObjectField("key_bytes", size.keyBytes());
+    json.writeNumberField("record_bytes", size.recordBytes());
+    json.writeObjectField("bound_bytes", size.boundBytes());
+    json.writeObjectField("daily_growth_bytes", size.dailyGrowthBytes());
     json.writeEndObject();
   }
 

@@ -20,15 +20,25 @@ import java.util.Optional;
 public final class Report {
   private final Analysis analysis;
   private final Map<String, Advice> advice;
+  private final Map<String, StateSize> stateSizes;
   private final Waits waits;
   private final TieBreakers tieBreakers;
 
   /** Creates a report. {@code advice} is by component name, and is empty if none was requested. */
   public Report(Analysis analysis, Map<String, Advice> advice) {
+    this(analysis, advice, Map.of());
+  }
+
+  public Report(Analysis analysis, Map<String, Advice> advice, Map<String, StateSize> stateSizes) {
+    this.stateSizes = stateSizes;
     this.analysis = analysis;
     this.advice = advice;
     this.waits = new Waits(analysis);
     this.tieBreakers = new TieBreakers(analysis);
+  }
+
+  Map<String, StateSize> getStateSizes() {
+    return stateSizes;
   }
 
   public Analysis getAnalysis() {

@@ -59,6 +59,11 @@ public final class TextReport {
             .map(sink -> sink.stream() + ": " + report.getWait(sink.stream()))
             .toList());
     appendSection(
+        "Estimated state of one replica",
+        report.getStateSizes().entrySet().stream()
+            .map(entry -> entry.getKey() + ": " + entry.getValue())
+            .toList());
+    appendSection(
         "Tables",
         analysis.tables().stream()
             .map(table -> table.sink() + ": " + Report.describeTable(table))

@@ -36,6 +36,11 @@ public record NamedTable(String name, PartitionTable table, StateLayout layout) 
     return StoredWords.assignColumns(sharers).stream().map(StoredWords::describe).toList();
   }
 
+  /** Returns the heap of one partition, without the objects and strings that it refers to. */
+  public long getSlotBytes() {
+    return table.getStore().getSlotBytes();
+  }
+
   /** Returns the description of the blocks of {@link #startSnapshot}. */
   public Description describe() {
     return describeSharers(List.of(this)).getFirst();

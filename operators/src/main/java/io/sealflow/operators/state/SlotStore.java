@@ -314,6 +314,10 @@ final class SlotStore {
         : estimateBytes(evictedCount, 0) + keyStrings.getByteCount() * evictedCount / slotCount;
   }
 
+  long getSlotBytes() {
+    return estimateBytes(1, 0) + REFERENCE_BYTES * objectStride;
+  }
+
   private long estimateBytes(long slots, long opaqueObjects) {
     return slots * ((long) Long.BYTES * stride + INDEX_BYTES_PER_SLOT)
         + opaqueObjects * objectSizes.getMeanOpaqueBytes();
