@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from check_lookups import check_lookups
 from check_outputs import check_added_sink, check_contents, check_readers, check_sequences
 from check_producers import SAVED, replay_producers
 from check_seals import check_early_output, check_excess_waits
@@ -18,6 +19,7 @@ PROMISES = (
     "sealed output",
     "sequence numbers",
     "stable output",
+    "lookups",
     "no excess coordination",
     "progress",
 )
@@ -46,6 +48,7 @@ def check_history(history: History) -> tuple[list[Violation], Counter[str]]:
     violations += check_added_sink(history, counts)
     violations += check_sequences(history, saved)
     violations += check_readers(history, counts)
+    violations += check_lookups(history, counts)
     violations += check_early_output(history, producers, counts)
     violations += check_excess_waits(history, producers, counts)
     return violations, counts

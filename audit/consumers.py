@@ -30,6 +30,8 @@ class SinkReader:
         self._handle = 0
         self._upgrade_count = 0
         self.last_row: list[Any] | None = None
+        # The cursor, and the number of rows that precede it.
+        self.position: tuple[str | None, int] = (None, 0)
 
     def follow_sink(self, is_drained: threading.Event, seed: int) -> None:
         generator = random.Random(f"{seed}/{self._sink}")
@@ -74,6 +76,7 @@ class SinkReader:
         if result["entries"]:
             self.last_row = result["entries"][-1]["rows"][-1]
         self._cursor = result["cursor"]
+        self.position = (self._cursor, self.position[1] + sum(len(entry["rows"]) for entry in result["entries"]))
         return bool(result["caught_up"])
 
     def _call(self, operation: str, **arguments: Any) -> Json:

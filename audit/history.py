@@ -69,6 +69,7 @@ class History:
     deliveries: dict[str, dict[str, list[Delivery]]] = field(default_factory=lambda: defaultdict(dict))
     faults: list[Json] = field(default_factory=list)
     replacements: list[Json] = field(default_factory=list)
+    lookups: list[Json] = field(default_factory=list)
     failures: list[str] = field(default_factory=list)
     load_ended_at: float = float("inf")
     upgraded_at: float = 0
@@ -99,6 +100,8 @@ def read_history(path: Path) -> History:
                     history.faults.append(record)
                 case "replacement":
                     history.replacements.append(record)
+                case "lookup":
+                    history.lookups.append(record)
                 case "failure":
                     history.failures.append(record["message"])
                 case "upgrade":

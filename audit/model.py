@@ -19,6 +19,9 @@ SUBSCRIBED_SINK = "keys"
 GATEWAY_SINK = "totals"
 # A replacement adds this copy of `totals`.
 ADDED_SINK = "added_totals"
+# These sinks are tables by `key`: in log order, by sealed time, in the log order of a sequencer, and placed order.
+KEY_COLUMNS = {"totals": 0, "payments": 2, "key_numbered": 2, "keys": 0}
+TABLE_TIME_COLUMNS: dict[str, int | None] = {"totals": 1, "payments": 1, "key_numbered": 1, "keys": None}
 
 
 class Event(NamedTuple):

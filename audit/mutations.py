@@ -6,7 +6,7 @@ from pathlib import Path
 
 from checker import check_history
 from history import Call, Delivery, History, read_history
-from model import KEY_COUNT, OPEN
+from model import KEY_COUNT, OPEN, Json
 
 PROCESS_COUNT = 4
 
@@ -99,6 +99,26 @@ def delay_confluent_output(history: History) -> None:
         delivery.at += history.load_ended_at
 
 
+def find_answers(history: History, key: int) -> list[Json]:
+    """Returns the Java client's answers with a total of `key`."""
+    return [
+        answer
+        for lookup in history.lookups
+        if lookup["client"] == "Java" and lookup["sink"] == "totals"
+        for answer in lookup["result"].get("answers", [])
+        if answer["record"] and answer["record"]["key"] == key
+    ]
+
+
+def repeat_first_answer(history: History) -> None:
+    answers = max((find_answers(history, key) for key in range(KEY_COUNT)), key=len)
+    answers[-1].update(answers[0])
+
+
+def get_last_answer(history: History) -> Json:
+    return next(answers[-1] for key in range(KEY_COUNT) if (answers := find_answers(history, key)))
+
+
 MUTATIONS: dict[str, tuple[str, Callable[[History], None]]] = {
     "acknowledged events are lost": ("durability", lose_acknowledged_events),
     "a confirmed seal is lost": ("late events", lose_seal),
@@ -115,6 +135,9 @@ MUTATIONS: dict[str, tuple[str, Callable[[History], None]]] = {
     "one custom digest is off by one": ("sealed output", lambda history: increment_last_value(history, "bursts.rows")),
     "one sequence number is skipped": ("sequence numbers", lambda history: increment_last_value(history, "numbered")),
     "a replica has another row order": ("stable output", reorder_reread_rows),
+    "a key is falsely absent": ("lookups", lambda history: get_last_answer(history).update(record=None)),
+    "an answer is uncommitted": ("lookups", lambda history: get_last_answer(history)["record"].update(event_count=0)),
+    "an answer goes back": ("lookups", repeat_first_answer),
     "confluent output waits for the end": ("no excess coordination", delay_confluent_output),
 }
 

@@ -17,6 +17,7 @@ from consumers import SinkReader, follow_gateway_sink
 from expected import SINKS
 from gateway import Gateway
 from history import HistoryWriter
+from lookups import LookupFunction, declare_tables, look_up_in_java, look_up_over_http, run_lookups
 from model import ADDED_SINK, SUBSCRIBED_SINK
 from producers import GATEWAY_PRODUCER, PRODUCERS, ProducerDriver
 from product import AUDIT_DIRECTORY, Product
@@ -62,8 +63,11 @@ class Recording:
         self._product = options.product
         jar = options.product.compile_components(directory)
         self._deploy_options: list[str | Path] = ["--cluster", options.cluster_file, "--jar", jar]
+        text = PIPELINE_FILE.read_text()
+        self._pipeline_file = directory / "pipeline.yaml"
+        self._pipeline_file.write_text(text if options.is_earlier_release else declare_tables(text))
         options.product.run_command(
-            "deploy", PIPELINE_FILE, *self._deploy_options, "--shards", str(options.shard_count)
+            "deploy", self._pipeline_file, *self._deploy_options, "--shards", str(options.shard_count)
         )
         self._has_replacements = False
         self._is_replaced = False
@@ -104,6 +108,8 @@ class Recording:
         for sink, reader in self.readers.items():
             task = partial(reader.follow_sink, self._is_drained, options.seed)
             self._reader_threads.append(self._start_thread(f"reader of {sink}", task))
+        if not options.is_earlier_release:
+            self._start_lookups(gateway)
 
     def wait_for_switch(self, fraction: float) -> None:
         """If replacements run, returns at about that fraction of the next one's duration."""
@@ -156,6 +162,21 @@ class Recording:
         for adapter in self._adapters:
             adapter.stop_process()
 
+    def _start_lookups(self, gateway: Gateway | None) -> None:
+        def start_client(name: str, look_up: LookupFunction, readers: dict[str, SinkReader]) -> None:
+            task = partial(run_lookups, name, look_up, readers, self.history, self._is_drained)
+            self._reader_threads.append(self._start_thread(f"lookups through {name}", task))
+
+        directory = self._options.output_directory
+        command = [
+            *self._product.compile_adapter(directory / "classes", "LookupAdapter"),
+            str(self._options.cluster_file),
+        ]
+        self._adapters.append(Adapter(command, directory / "lookups.log"))
+        start_client("Java", partial(look_up_in_java, self._adapters[-1]), self.readers)
+        if gateway:
+            start_client("HTTP", partial(look_up_over_http, gateway, {}), {})
+
     def _replace_repeatedly(self) -> None:
         """Adds ADDED_COMPONENT and changes the shard count. All other components are kept, with their results.
 
@@ -163,7 +184,7 @@ class Recording:
         """
         pipeline_file = self._options.output_directory / "replacement.yaml"
         pipeline_file.write_text(
-            PIPELINE_FILE.read_text().replace("sinks: [", f"{ADDED_COMPONENT}sinks: [{ADDED_SINK}, ")
+            self._pipeline_file.read_text().replace("sinks: [", f"{ADDED_COMPONENT}sinks: [{ADDED_SINK}, ")
         )
         generator = random.Random(f"{self._options.seed}/replacements")
         shard_count = self._options.shard_count
