@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class ReplicaPreference {
   /** Below this, the scheduling of threads alone would cause many hedges. */
   private static final long MIN_HEDGE_NANOS =
-      TimeUnit.MICROSECONDS.toNanos(Long.getLong("sealflow.hedge", 1000));
+      TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int MEDIANS_PER_HEDGE = 3;
 

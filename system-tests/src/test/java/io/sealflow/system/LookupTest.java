@@ -160,9 +160,13 @@ class LookupTest {
             execute("get", "totals", 7, "--complete-before", "2027-01-01T00:00:00Z", "--wait", "1s")
                 .status())
         .isEqualTo(3);
-  }
 
-  private void replaceTables(GatewayClient gateway) throws Exception {
+    String credential = execute("credentials", "--role", "consumer", "--name", "authorizer", "--sink", "totals").output().strip();
+    assertThat(execute("get", "totals", 8, "--credential", credential).output()).contains("3.00");
+    assertThat(execute("get", "labels", "", 3, "--credential", credential).error()).contains("may not read");
+}
+
+private void replaceTables(GatewayClient gateway) throws Exception {
     for (String sink : List.of("events", "totals")) {
       assertThat(execute("consume", sink, "--subscription", "reader").status()).isZero();
       Conditions.waitUntil(

@@ -75,7 +75,7 @@ final class LocalShards {
         new ParentCopies(node.node().id(), metadata, this::createContext, this::createStore);
     CheckpointEndpoint.setHandlers(node.network(), this::findEndpoint);
     new ProgressExchange(node, metadata, hosts);
-    new LookupServer(node, metadata, hosts.keySet(), this::findTable);
+    new LookupServer(node, metadata, resources.scheduler(), hosts.keySet(), this::findTable);
     trackRegistration();
     metadata.addListener(_ -> trackRegistration());
   }

@@ -54,7 +54,7 @@ record WorkerResources(
   StageEngine createEngine(
       ShardContext shard, CompiledPipeline pipeline, StageEngine.Context context) {
     return shard.getStage().mode() == Stage.Mode.TABLE
-        ? TableReplica.create(shard, context.spillDirectory(), context.memoryBudget())
+        ? TableReplica.create(shard, context)
         : pipeline.createEngine(shard.id().stage(), shard.getKeyRange().shard(), context);
   }
 

@@ -214,11 +214,18 @@ public final class LocalPipeline {
         && predecessor.topology.sinks().stream().anyMatch(each -> each.name().equals(sink))) {
       rows.addAll(predecessor.getRows(sink, replica));
     }
-    for (int output :
+    getRowsByLog(sink, replica).forEach(rows::addAll);
+return rows;
+}
+
+/** Returns the rows of each log that {@code sink} has in this version. */
+public List<List<List<@Nullable Object>>> getRowsByLog(String sink, int replica) {
+List<List<List<@Nullable Object>>> rows = new ArrayList<>();
+for (int output :
         topology.sinks().get(findIndex(topology.sinks(), Sink::name, sink)).outputs()) {
       Stage stage = topology.stages().get(topology.outputs().get(output).stage());
       for (int shard = 0; shard < stage.shardCount(); shard++) {
-        rows.addAll(decodeRows(replicaLogs.get(replica).getEntries(getOutputLog(output, shard))));
+        rows.add(decodeRows(replicaLogs.get(replica).getEntries(getOutputLog(output, shard))));
       }
     }
     return rows;

@@ -34,7 +34,7 @@ public final class TableDriver implements InputDriver {
    * (journal/lookups.md).
    */
   private static final Duration APPLY_DELAY =
-      Duration.ofMillis(Long.getLong("sealflow.applyDelay", 50));
+      Duration.ofMillis(50);
 
   /** The replica that the driver updates. */
   public interface Table {
@@ -49,7 +49,10 @@ public final class TableDriver implements InputDriver {
     /** The frontier has advanced; with {@code isMetadataNew}, by a step later than its markers. */
     void onAdvance(boolean isMetadataNew);
 
-    /** Returns whether a lookup waits for further entries. */
+    /** Answers the lookups that have waited for the device. */
+void answerLoadedLookups();
+
+/** Returns whether a lookup waits for further entries. */
     boolean hasDemand();
 
     void onInputClosed();
@@ -111,7 +114,8 @@ public final class TableDriver implements InputDriver {
     if (!table.isPrepared()) {
       return hasSpillSpace.getAsBoolean() && table.continuePreparation();
     }
-    boolean hasWorked = receiveChunks();
+    table.answerLoadedLookups();
+boolean hasWorked = receiveChunks();
     hasWorked |= applyNextEntry();
     // Lookups must not see the markers of a step without the step.
     boolean isMetadataNew = false;

@@ -1,5 +1,6 @@
 package io.sealflow.worker.lookup;
 
+import io.sealflow.worker.shard.ShardScheduler;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.lookup.LookupMessages;
@@ -21,7 +22,8 @@ public final class LookupServer {
   /** The period of probes, and the precision of the end of a wait. */
   static final Duration TICK = Duration.ofMillis(160);
 
-  private final Function<ShardId, @Nullable TableReplica> tables;
+  private final ShardScheduler scheduler;
+private final Function<ShardId, @Nullable TableReplica> tables;
 
   /**
    * Starts the server.
@@ -31,10 +33,9 @@ public final class LookupServer {
    */
   public LookupServer(
       NodeContext node,
-      ClusterMetadata metadata,
-      Set<ShardId> shards,
+      ClusterMetadata metadata, ShardScheduler scheduler, Set<ShardId> shards,
       Function<ShardId, @Nullable TableReplica> tables) {
-    this.tables = tables;
+    this.tables = tables; this.scheduler = scheduler;
     node.network().setHandler(Lookup.class, this::onLookup);
     node.network()
         .setHandler(
@@ -50,7 +51,7 @@ public final class LookupServer {
         _ -> shards.forEach(id -> visitTable(id, TableReplica::answerWaitingLookups)));
   }
 
-  private void onLookup(Peer client, Lookup lookup) {
+  private void onLookup(Peer client, Lookup lookup) { scheduler.recordRequest();
     TableReplica table = tables.apply(new ShardId(lookup.stage(), lookup.shard()));
     if (!client.getPrincipal().canReadSink(lookup.sink())) {
       client.send(new LookupRefusal(lookup.requestId(), Reason.PERMISSION_DENIED));

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one replica of a table: its rows in the state store, and its seals. */
 final class TableEngine implements StageEngine {
-  /** The most heap for rows that are not yet in a run. Writing them takes about 10 ms. */
+  /** The most heap for rows that are not yet in a run. A checkpoint waits about 10 ms for them. */
   private static final long MAX_BUFFER_BYTES = 4 << 20;
 
   private static final long MIN_BUFFER_BYTES = 16 << 10;
@@ -73,11 +73,11 @@ final class TableEngine implements StageEngine {
   private long lookupCount;
   private boolean needsEarlierRecords;
 
-  TableEngine(ShardContext context, TableLayout layout, Disk disk, MemoryBudget budget) {
+  TableEngine(ShardContext context, TableLayout layout, Context resources) { MemoryBudget budget = resources.memoryBudget();
     this.context = context;
     this.layout = layout;
     keys = context.getKeyRange();
-    directory = new RunDirectory(disk, budget::hasSpillSpace);
+    directory = new RunDirectory(resources.spillDirectory(), budget::hasSpillSpace, resources.stateExecutors());
     long bufferBytes = budget.getStatePool().getCapacityBytes() / BUFFERS_PER_POOL;
     store =
         new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
@@ -106,7 +106,10 @@ final class TableEngine implements StageEngine {
     return rows.readRecords(requestedKeys, expiry);
   }
 
-  long[] getCompleteBefore(List<byte[]> requestedKeys) {
+  /** Returns the store, for reads that must not wait for the device. */
+SortedStore getStore() { return store; }
+
+long[] getCompleteBefore(List<byte[]> requestedKeys) {
     return seals.getCompleteBefore(requestedKeys);
   }
 
@@ -127,6 +130,8 @@ final class TableEngine implements StageEngine {
 
   @Override
   public void flush() {}
+
+@Override public boolean awaitsDisk() { return store.isBacklogged(); }
 
   @Override
   public void beginStep(SealStep step) {

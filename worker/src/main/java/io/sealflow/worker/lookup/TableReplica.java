@@ -1,5 +1,6 @@
 package io.sealflow.worker.lookup;
 
+import io.sealflow.protocol.engine.StageEngine;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.bytes.WireFormatException;
@@ -42,7 +43,7 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
   /** A client repeats a longer wait, so the replica keeps little for one that has gone. */
   private static final int MAX_WAIT_MILLIS = 1000;
 
-  private static final int MAX_WAITING_KEY_COUNT = 1 << 16;
+  
 
   /** A reply ends with the keys of the read that exceeds this. */
   private static final int MAX_REPLY_BYTES = 1 << 20;
@@ -50,13 +51,14 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
   /** The keys of one read of the store. With records of the maximum size, they fit a message. */
   private static final int READ_KEY_COUNT = 16;
 
-  private record WaitingLookup(Peer client, Lookup lookup, long deadlineNanos) {}
+  
 
   private final ShardContext context;
   private final TableLayout layout;
   private final TableEngine table;
   private final TableFreshness freshness;
-  private final List<WaitingLookup> waitingLookups = new ArrayList<>();
+  private final ColdLookups coldLookups;
+private final List<PendingLookup> waitingLookups = new ArrayList<>();
   private int waitingKeyCount;
   private @Nullable TableDriver driver;
   private @Nullable TableBuild build;
@@ -74,14 +76,14 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
     this.context = context;
     this.layout = layout;
     this.table = table;
-    freshness = new TableFreshness(context, layout);
+    freshness = new TableFreshness(context, layout); coldLookups = new ColdLookups(table.getStore());
   }
 
   /** Returns a replica with empty state. */
-  public static TableReplica create(ShardContext context, Disk directory, MemoryBudget budget) {
+  public static TableReplica create(ShardContext context, StageEngine.Context resources) {
     String sink = SinkKey.getSinkName(context.getStage().name());
     TableLayout layout = requireNonNull(TableLayout.find(context.metadata().getVersions(), sink));
-    return new TableReplica(context, layout, new TableEngine(context, layout, directory, budget));
+    return new TableReplica(context, layout, new TableEngine(context, layout, resources));
   }
 
   public InputDriver createDriver(
@@ -134,9 +136,9 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
 
   @Override
   public boolean hasDemand() {
-    for (WaitingLookup waiting : waitingLookups) {
-      if (!requireNonNull(position).hasEntriesOf(waiting.lookup.position())
-          || waiting.lookup.completeBefore() != LookupMessages.NOT_COMPLETE) {
+    for (PendingLookup waiting : waitingLookups) {
+      if (!requireNonNull(position).hasEntriesOf(waiting.lookup().position())
+          || waiting.lookup().completeBefore() != LookupMessages.NOT_COMPLETE) {
         return true;
       }
     }
@@ -145,7 +147,7 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
 
   void onTick() {
     if (isPrepared()) {
-      freshness.sendProbes(this::updateFreshness);
+      freshness.sendProbes(this::updateFreshness); answerLoadedLookups();
       answerWaitingLookups();
     }
   }
@@ -167,47 +169,51 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
     }
   }
 
-  void onLookup(Peer client, Lookup lookup) {
-    Reason reason =
-        lookup.sink().equals(layout.sink().name()) ? tryAnswer(client, lookup) : Reason.NOT_RUNNING;
-    if (reason == Reason.NOT_REACHED && waitingKeyCount >= MAX_WAITING_KEY_COUNT) {
-      reason = Reason.OVERLOADED;
-    }
-    if (reason == Reason.NOT_REACHED) {
-      long waitMillis = Math.clamp(lookup.waitMillis(), MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
-      long deadlineNanos =
-          context.node().loop().getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
-      waitingLookups.add(new WaitingLookup(client, lookup, deadlineNanos));
-      waitingKeyCount += lookup.keys().size();
-      context.listener().onReady();
-    } else if (reason != null) {
-      client.send(new LookupRefusal(lookup.requestId(), reason));
-    }
-  }
+    void onLookup(Peer client, Lookup lookup) {
+long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(lookup.waitMillis(), MIN_WAIT_MILLIS, MAX_WAIT_MILLIS));
+PendingLookup pending = new PendingLookup(client, lookup, context.node().loop().getMonotonicNanos() + waitNanos);
+if (!lookup.sink().equals(layout.sink().name())) {
+  pending.sendRefusal(Reason.NOT_RUNNING);
 
-  /** Answers the waiting lookups that it can, and refuses those whose wait has ended. */
-  void answerWaitingLookups() {
-    if (waitingLookups.isEmpty()) {
-      return;
-    }
-    long nowNanos = context.node().loop().getMonotonicNanos();
-    List<WaitingLookup> candidates = List.copyOf(waitingLookups);
-    waitingLookups.clear();
-    waitingKeyCount = 0;
-    for (WaitingLookup waiting : candidates) {
-      Reason reason = tryAnswer(waiting.client, waiting.lookup);
-      if (reason == Reason.NOT_REACHED && nowNanos - waiting.deadlineNanos < 0) {
-        waitingLookups.add(waiting);
-        waitingKeyCount += waiting.lookup.keys().size();
-      } else if (reason != null) {
-        waiting.client.send(new LookupRefusal(waiting.lookup.requestId(), reason));
-      }
-    }
-  }
+} else if (!handleLookup(pending, false)) {
+  context.listener().onReady();
+}
+}
 
-  /** Returns null if it has sent the answers. */
-  private @Nullable Reason tryAnswer(Peer client, Lookup lookup) {
-    Reason reason = findObstacle(lookup.position());
+/** Answers the waiting lookups that it can, and refuses those whose wait has ended. */
+void answerWaitingLookups() {
+if (!waitingLookups.isEmpty()) {
+List<PendingLookup> candidates = List.copyOf(waitingLookups);
+waitingLookups.clear();
+waitingKeyCount = 0;
+candidates.forEach(pending -> handleLookup(pending, false));
+}
+}
+
+@Override
+public void answerLoadedLookups() {
+coldLookups.pollLoaded().forEach(pending -> handleLookup(pending, true));
+}
+
+/** Returns false if the lookup waits for input. {@code isLoaded} tells that its pages are cached. */
+private boolean handleLookup(PendingLookup pending, boolean isLoaded) {
+Reason reason = tryAnswer(pending, isLoaded);
+if (reason == Reason.NOT_REACHED && context.node().loop().getMonotonicNanos() - pending.deadlineNanos() < 0) {
+  if (waitingKeyCount < PendingLookup.MAX_QUEUED_KEY_COUNT) {
+    waitingLookups.add(pending);
+    waitingKeyCount += pending.lookup().keys().size();
+    return false;
+  }
+  reason = Reason.OVERLOADED;
+}
+if (reason != null) { pending.sendRefusal(reason); }
+return true;
+}
+
+/** Returns null if it has sent the answers, or has started to load their pages. */
+private @Nullable Reason tryAnswer(PendingLookup pending, boolean isLoaded) {
+Lookup lookup = pending.lookup();
+Reason reason = findObstacle(lookup.position());
     if (reason != null) {
       return reason;
     }
@@ -218,8 +224,8 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
           return Reason.NOT_REACHED;
         }
       }
-      client.send(
-          new LookupReply(
+      if (!isLoaded && table.getStore().isCold()) { return coldLookups.tryAdd(pending) ? null : Reason.OVERLOADED; }
+pending.client().send(new LookupReply(
               lookup.requestId(), getPosition(), readRecords(lookup.keys()), completeBefore));
       return null;
     } catch (WireFormatException _) {

@@ -1,5 +1,6 @@
 package io.sealflow.worker.shard;
 
+import java.util.concurrent.TimeUnit;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
@@ -23,6 +24,11 @@ public final class ShardScheduler {
   static final int PROMPT_WEIGHT = 32;
 
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
+
+/** The slice of a node that answers lookups, each of which waits for the rest of one. */
+private static final long SERVING_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+private static final long SERVING_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Bounds the quanta of a slice under a simulated clock, which stands still during a task. */
   private static final int MAX_QUANTA_PER_SLICE = 4096;
@@ -97,7 +103,8 @@ public final class ShardScheduler {
       }
       if (!isScheduled) {
         isScheduled = true;
-        loop.execute(ShardScheduler.this::runSlice);
+        // A slice in this iteration of the loop would delay the replies that it has queued.
+if (isServing(loop.getMonotonicNanos())) { loop.schedule(Duration.ZERO, ShardScheduler.this::runSlice); } else { loop.execute(ShardScheduler.this::runSlice); }
       }
     }
 
@@ -160,6 +167,7 @@ public final class ShardScheduler {
   private long backgroundCreditNanos;
 
   private long nextSequence;
+private long servingEndNanos = Long.MIN_VALUE;
   private boolean isScheduled;
   private long totalBusyNanos;
 
@@ -174,13 +182,19 @@ public final class ShardScheduler {
     return new Task(quantum);
   }
 
-  private void runSlice() {
+  /** Shortens the slices for a second, because a client waits for each request to this node. */
+public void recordRequest() { servingEndNanos = loop.getMonotonicNanos() + SERVING_PERIOD_NANOS; }
+
+private boolean isServing(long nowNanos) { return nowNanos < servingEndNanos; }
+
+private void runSlice() {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
-    for (int quantumCount = 0;
+long sliceNanos = isServing(nowNanos) ? SERVING_SLICE_NANOS : SLICE_NANOS;
+for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
         quantumCount++) {
-      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > SLICE_NANOS) {
+      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > sliceNanos) {
         loop.schedule(YIELD_DELAY, this::runSlice);
         return;
       }
