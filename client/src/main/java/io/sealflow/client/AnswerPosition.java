@@ -1,7 +1,6 @@
 package io.sealflow.client;
 
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.lookup.TableLayout;
 import io.sealflow.protocol.lookup.TablePosition;
 import io.sealflow.protocol.topology.Sink;
@@ -47,14 +46,6 @@ final class AnswerPosition {
 
   TablePosition getPosition() {
     return position;
-  }
-
-  boolean includesEntry(LogPosition entry) {
-    int output = entry.log().group().index();
-    int outputIndex = layout.sink().outputs().indexOf(output);
-    return outputIndex < 0
-        ? output < logs.version().outputs().start()
-        : entry.offset() < position.getOffset(outputIndex, entry.log().index());
   }
 
   Cursor getCursor() {

@@ -125,7 +125,7 @@ public final class Cursor {
    * Returns whether an entry or row that precedes {@code other}, of the same sink, follows this
    * cursor.
    */
-  boolean isBehind(Cursor other) {
+  public boolean isBehind(Cursor other) {
     return pipelineVersion == other.pipelineVersion
         ? IntStream.range(0, other.logs.size())
             .anyMatch(slot -> getLog(slot).isBefore(other.getLog(slot)))
@@ -148,10 +148,11 @@ public final class Cursor {
   /** Cursors are equal if they follow the same entries and rows; their texts may still differ. */
   @Override
   public boolean equals(Object other) {
-    return other instanceof Cursor cursor
-        && sinkId == cursor.sinkId
-        && pipelineVersion == cursor.pipelineVersion
-        && getPositions().equals(cursor.getPositions());
+    return other == this
+        || (other instanceof Cursor cursor
+            && sinkId == cursor.sinkId
+            && pipelineVersion == cursor.pipelineVersion
+            && getPositions().equals(cursor.getPositions()));
   }
 
   @Override

@@ -3,11 +3,11 @@ package io.sealflow.client;
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Timestamps;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.lookup.TableCodec;
 import io.sealflow.protocol.lookup.TableLayout;
 import io.sealflow.protocol.seal.SealMap;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +64,6 @@ public final class LookupAnswer {
     return completeBefore == SealMap.CLOSED ? FINAL : Instant.ofEpochMilli(completeBefore);
   }
 
-  /** Returns whether {@code entry}, a result of {@link SinkBatch#getEntry}, precedes the cursor. */
-  public boolean reflectsEntry(LogPosition entry) {
-    return answerPosition.includesEntry(entry);
-  }
-
   int getRecordBytes() {
     return record.length;
   }
@@ -76,6 +71,20 @@ public final class LookupAnswer {
   /** Returns the position in the sink that the answer reflects. A consumer can continue from it. */
   public Cursor getCursor() {
     return answerPosition.getCursor();
+  }
+
+  /** Answers are equal if their records, their times and their cursors are. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LookupAnswer answer
+        && completeBefore == answer.completeBefore
+        && Arrays.equals(record, answer.record)
+        && (answerPosition.equals(answer.answerPosition) || getCursor().equals(answer.getCursor()));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(record) + Long.hashCode(completeBefore);
   }
 
   @Override

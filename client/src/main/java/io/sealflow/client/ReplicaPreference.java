@@ -10,8 +10,7 @@ import java.util.concurrent.TimeUnit;
 /** Which replica of each shard of a table to ask first, and when to ask the next one too. */
 final class ReplicaPreference {
   /** Below this, the scheduling of threads alone would cause many hedges. */
-  private static final long MIN_HEDGE_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final int MEDIANS_PER_HEDGE = 3;
 

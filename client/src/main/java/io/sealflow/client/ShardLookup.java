@@ -130,7 +130,10 @@ final class ShardLookup {
   }
 
   void onReply(int node, LookupReply reply) {
-if (!session.knowsLogsOf(reply.position())) { retryAfterRefusal(node, Reason.NOT_RUNNING); return; }
+    if (!session.knowsLogsOf(reply.position())) {
+      retryAfterRefusal(node, Reason.NOT_RUNNING);
+      return;
+    }
     finish();
     session.getPreference().recordWinner(shard, node);
     Attempt attempt = findAttempt(node);

@@ -92,6 +92,15 @@ public final class SinkBatch {
     return entry;
   }
 
+  /**
+   * Returns whether all records of this batch precede {@code cursor}, which is of the same sink.
+   */
+  public boolean isBefore(Cursor cursor) {
+    return cursor.getPipelineVersion() == start.getPipelineVersion()
+        ? slot < cursor.getLogCount() && entry.offset() < cursor.getLog(slot).offset()
+        : cursor.getPipelineVersion() > start.getPipelineVersion();
+  }
+
   /** Returns the cursor after the last record. */
   public Cursor getCursor() {
     return start.withLog(slot, start.getLog(slot).skipEntry(checksum));

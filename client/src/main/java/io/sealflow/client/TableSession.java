@@ -210,17 +210,22 @@ final class TableSession {
         && table.key().matchesFields(table.keySchema(), keySchema);
   }
 
-  /** Returns false until the metadata has the resharding whose logs a cursor of {@code position} needs. */
-boolean knowsLogsOf(TablePosition position) {
-List<Integer> outputs = getLayout().sink().outputs();
-for (int index = 0; index < outputs.size(); index++) {
-int stage = versions.topology().outputs().get(outputs.get(index)).stage();
-if (position.offsets().get(index).length > versions.getShards(stage).getLogCount()) { return false; }
-}
-return true;
-}
+  /**
+   * Returns false until the metadata has the resharding whose logs a cursor of {@code position}
+   * needs.
+   */
+  boolean knowsLogsOf(TablePosition position) {
+    List<Integer> outputs = getLayout().sink().outputs();
+    for (int index = 0; index < outputs.size(); index++) {
+      int stage = versions.topology().outputs().get(outputs.get(index)).stage();
+      if (position.offsets().get(index).length > versions.getShards(stage).getLogCount()) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-/** Records the position of a reply in the present layout, and returns it for the answers. */
+  /** Records the position of a reply in the present layout, and returns it for the answers. */
   AnswerPosition recordPosition(TablePosition position) {
     AnswerPosition previous = latest;
     TablePosition merged = getPosition().mergeWith(position);

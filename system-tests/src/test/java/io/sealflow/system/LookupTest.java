@@ -161,12 +161,16 @@ class LookupTest {
                 .status())
         .isEqualTo(3);
 
-    String credential = execute("credentials", "--role", "consumer", "--name", "authorizer", "--sink", "totals").output().strip();
+    String credential =
+        execute("credentials", "--role", "consumer", "--name", "authorizer", "--sink", "totals")
+            .output()
+            .strip();
     assertThat(execute("get", "totals", 8, "--credential", credential).output()).contains("3.00");
-    assertThat(execute("get", "labels", "", 3, "--credential", credential).error()).contains("may not read");
-}
+    assertThat(execute("get", "labels", "", 3, "--credential", credential).error())
+        .contains("may not read");
+  }
 
-private void replaceTables(GatewayClient gateway) throws Exception {
+  private void replaceTables(GatewayClient gateway) throws Exception {
     for (String sink : List.of("events", "totals")) {
       assertThat(execute("consume", sink, "--subscription", "reader").status()).isZero();
       Conditions.waitUntil(

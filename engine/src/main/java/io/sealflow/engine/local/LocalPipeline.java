@@ -215,13 +215,13 @@ public final class LocalPipeline {
       rows.addAll(predecessor.getRows(sink, replica));
     }
     getRowsByLog(sink, replica).forEach(rows::addAll);
-return rows;
-}
+    return rows;
+  }
 
-/** Returns the rows of each log that {@code sink} has in this version. */
-public List<List<List<@Nullable Object>>> getRowsByLog(String sink, int replica) {
-List<List<List<@Nullable Object>>> rows = new ArrayList<>();
-for (int output :
+  /** Returns the rows of each log that {@code sink} has in this version. */
+  public List<List<List<@Nullable Object>>> getRowsByLog(String sink, int replica) {
+    List<List<List<@Nullable Object>>> rows = new ArrayList<>();
+    for (int output :
         topology.sinks().get(findIndex(topology.sinks(), Sink::name, sink)).outputs()) {
       Stage stage = topology.stages().get(topology.outputs().get(output).stage());
       for (int shard = 0; shard < stage.shardCount(); shard++) {

@@ -33,6 +33,10 @@ public final class BenchReport {
   private final Map<String, Object> values = new LinkedHashMap<>();
 
   public BenchReport(List<PartialReport> parts) {
+    this(parts, Map.of());
+  }
+
+  BenchReport(List<PartialReport> parts, Map<String, Object> lookupValues) {
     if (parts.stream().map(part -> List.of(part.settings(), part.startTime())).distinct().count()
         != 1) {
       throw new IllegalArgumentException(
@@ -54,6 +58,7 @@ public final class BenchReport {
     values.put("events_per_second", Math.round(eventsPerSecond));
     addUsage(eventsPerSecond);
     addLatencies();
+    values.putAll(lookupValues);
     addFaults();
     values.put("saved_events", verdict.savedEvents());
     values.put("sink_records", verdict.sinkRecords());

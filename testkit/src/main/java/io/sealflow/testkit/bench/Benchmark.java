@@ -45,6 +45,8 @@ public final class Benchmark {
   private final ClientSettings clientSettings;
   private final FaultPlan faultPlan;
   private final @Nullable PivaraChange change;
+  private @Nullable LookupPlan lookupPlan;
+  private Map<String, Object> lookupValues = Map.of();
 
   public Benchmark(
       Workload workload,
@@ -56,6 +58,12 @@ public final class Benchmark {
     this.clientSettings = clientSettings;
     this.faultPlan = faultPlan;
     change = faultPlan.replacesPipeline() ? new PivaraChange(workload) : null;
+  }
+
+  /** Adds lookups to the run. The workload must be a result of {@link LookupPlan#declareTable}. */
+  public Benchmark withLookups(@Nullable LookupPlan plan) {
+    lookupPlan = plan;
+    return this;
   }
 
   /**
@@ -71,6 +79,8 @@ public final class Benchmark {
                 change == null ? workload.getFiles() : change.getFiles(false),
                 plannerOptions));
     try (HistoryFile history = new HistoryFile(historyFile);
+        LookupLoad lookups =
+            lookupPlan == null ? null : new LookupLoad(lookupPlan, cluster, workload);
         SealflowClient client = cluster.connect();
         LoadGenerator load = new LoadGenerator(clientSettings)) {
       history.appendRecord(new HistoryRecord.Start(workload.getSettings()));
@@ -92,7 +102,13 @@ public final class Benchmark {
           workload.getSettings().rate(),
           workload.getSettings().warmUpMillis(),
           workload.getSettings().durationMillis());
+      if (lookups != null) {
+        lookups.startSending(context.clock());
+      }
       PartialReport report = offerLoad(cluster, client, topology, load, context, startTime);
+      if (lookups != null) {
+        lookupValues = lookups.finishRun(context.history());
+      }
       history.appendRecord(new HistoryRecord.End(faultPlan.hasFaults()));
       return report;
     }
@@ -117,7 +133,8 @@ public final class Benchmark {
                 List.of(),
                 run.faults(),
                 verification,
-                run.serverUsage())));
+                run.serverUsage())),
+        lookupValues);
   }
 
   private PartialReport offerLoad(

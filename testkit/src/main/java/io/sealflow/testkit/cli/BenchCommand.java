@@ -11,6 +11,7 @@ import io.sealflow.testkit.bench.BenchCluster;
 import io.sealflow.testkit.bench.Benchmark;
 import io.sealflow.testkit.bench.FaultKind;
 import io.sealflow.testkit.bench.FaultPlan;
+import io.sealflow.testkit.bench.LookupPlan;
 import io.sealflow.testkit.bench.NodeCounts;
 import io.sealflow.testkit.bench.PartialReport;
 import io.sealflow.testkit.workload.Workload;
@@ -53,6 +54,7 @@ final class BenchCommand implements Callable<Integer> {
   @Mixin private BenchFormatOption formatOption;
   @Mixin private BenchPlanOptions planOptions;
   @Mixin private BenchClientOptions clientOptions;
+  @Mixin private BenchLookupOptions lookupOptions;
   @Mixin private ClusterOptions clusterOptions;
 
   @Option(names = "--faults", description = "Inject faults of all kinds, one at a time.")
@@ -139,7 +141,9 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-    Workload workload = loadOptions.createWorkload();
+    Workload plain = loadOptions.createWorkload();
+    LookupPlan lookups = lookupOptions.createPlan(plain);
+    Workload workload = lookups == null ? plain : lookups.declareTable(plain);
     FaultPlan faultPlan = createFaultPlan();
     if (replacesPipeline
         && (!workload.getSettings().kind().isPivara() || faultPlan.kinds().size() > 1)) {
@@ -154,13 +158,14 @@ final class BenchCommand implements Callable<Integer> {
             Objects.requireNonNullElse(workerCount, defaults.workerCount()));
     Benchmark benchmark =
         new Benchmark(
-            workload,
-            planOptions.getPlannerOptions(
-                given != null
-                    ? given.file().getNodeIds(NodeRole.WORKER).size()
-                    : local.workerCount()),
-            clientOptions.getSettings(workload.getSettings().rate()),
-            faultPlan);
+                workload,
+                planOptions.getPlannerOptions(
+                    given != null
+                        ? given.file().getNodeIds(NodeRole.WORKER).size()
+                        : local.workerCount()),
+                clientOptions.getSettings(workload.getSettings().rate()),
+                faultPlan)
+            .withLookups(lookups);
     try (TemporaryDirectory temporary = TemporaryDirectory.create()) {
       Path history = historyFile != null ? historyFile : temporary.getPath().resolve("history");
       PartialReport run;
@@ -192,7 +197,7 @@ final class BenchCommand implements Callable<Integer> {
         controllerCount,
         counts.ingestCount(),
         counts.workerCount(),
-        0,
+        lookupOptions.getGatewayCount(),
         settings,
         Objects.requireNonNullElse(sharesProcesses, faultPlan.kinds().isEmpty())
             ? ClusterLayout.Sharing.PROCESSES

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.analyzer.Analyzer;
 import io.sealflow.analyzer.report.TextReport;
 import io.sealflow.cli.ExitStatus;
+import io.sealflow.client.LookupAnswer;
+import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.format.JsonLinesWriter;
+import io.sealflow.gateway.format.LookupText;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.node.TemporaryDirectory;
@@ -27,6 +30,8 @@ import io.sealflow.testkit.workload.WorkloadKind;
 import io.sealflow.testkit.workload.WorkloadSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -52,6 +58,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 final class DemoCommand implements Callable<Integer> {
   private static final int SHOWN_ROW_COUNT = 3;
+  private static final int MERCHANT_COUNT = 1_000;
   private static final long RATE = 50_000;
   private static final long COMPARISON_RATE = 10_000;
   private static final long DURATION_MILLIS = 4_000;
@@ -79,7 +86,9 @@ final class DemoCommand implements Callable<Integer> {
     output.printf(
         "== Run on three node processes, with holds from %,d cents an hour%n%n",
         workload.getHoldThresholdCents());
-    Verdict verdict = runOnCluster(workload, output);
+    StringWriter answers = new StringWriter();
+    Verdict verdict =
+        runOnCluster(workload.withSinkKey(HOLDS, "merchant_id"), output, new PrintWriter(answers));
     verdict.violations().forEach(output::println);
     output.printf(
         "%s: %,d saved events from %d producers, against an independent oracle.%n%n",
@@ -97,6 +106,7 @@ final class DemoCommand implements Callable<Integer> {
             smallWorkload,
             PlannerOptions.CoordinationMode.PLANNED,
             output);
+    output.printf("%n== Is this merchant on hold? The cluster's answers%n%n%s", answers);
     return verdict.verified() && isConsistent ? ExitStatus.SUCCESS : ExitStatus.INVALID_INPUT;
   }
 
@@ -108,7 +118,7 @@ final class DemoCommand implements Callable<Integer> {
             seed,
             rate,
             120,
-            1_000,
+            MERCHANT_COUNT,
             100_000,
             0,
             TIME_SCALE,
@@ -118,7 +128,7 @@ final class DemoCommand implements Callable<Integer> {
             DURATION_MILLIS));
   }
 
-  private static Verdict runOnCluster(Workload workload, PrintWriter output)
+  private static Verdict runOnCluster(Workload workload, PrintWriter output, PrintWriter answers)
       throws IOException, InterruptedException, ExecutionException {
     try (TemporaryDirectory directory = TemporaryDirectory.create()) {
       Path historyFile = directory.getPath().resolve("history");
@@ -132,6 +142,7 @@ final class DemoCommand implements Callable<Integer> {
                 new ClientSettings(1, Duration.ofMillis(50), false),
                 FaultPlan.NONE)
             .recordRun(BenchCluster.of(cluster), historyFile);
+        lookUpMerchants(BenchCluster.of(cluster), answers);
       }
       Verdict verdict = HistoryChecker.checkFile(historyFile);
       Map<String, Batch> firstBatches = new HashMap<>();
@@ -183,5 +194,21 @@ final class DemoCommand implements Callable<Integer> {
         title, differences.size(), eventsByPartition.size());
     differences.stream().limit(SHOWN_ROW_COUNT).forEach(line -> output.println("  " + line));
     return differences.isEmpty();
+  }
+
+  /** Prints the answers for the busiest merchant that has a hold, and the busiest that has none. */
+  private static void lookUpMerchants(BenchCluster cluster, PrintWriter output) throws IOException {
+    try (SealflowClient client = cluster.connect()) {
+      List<Long> merchants = LongStream.rangeClosed(1, MERCHANT_COUNT).boxed().toList();
+      List<LookupAnswer> answers = client.openTable(HOLDS).join().lookUpKeys(merchants).join();
+      for (boolean isHeld : List.of(true, false)) {
+        int index = answers.stream().map(LookupAnswer::isPresent).toList().indexOf(isHeld);
+        output.printf(
+            "$ sealflow get %s %d%n%s",
+            HOLDS,
+            merchants.get(index),
+            new String(LookupText.formatAnswer(answers.get(index)), StandardCharsets.UTF_8));
+      }
+    }
   }
 }

@@ -93,10 +93,6 @@ final class ClusterSimulation {
     return workload;
   }
 
-  DeliveryChecker getDeliveries() {
-    return checker;
-  }
-
   FaultInjector getFaults() {
     return faults;
   }

@@ -1,12 +1,9 @@
 package io.sealflow.testkit.simulation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.Tuple;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,9 +19,6 @@ final class DeliveryChecker {
   private final List<ProducerInput> inputs;
   private final Map<LogPosition, List<Tuple>> entries = new HashMap<>();
 
-  /** By sink, the entries that have been delivered. */
-  private final Map<String, List<LogPosition>> sinkEntries = new HashMap<>();
-
   DeliveryChecker(SimulatedPipeline pipeline, List<ProducerInput> inputs) {
     this.pipeline = pipeline;
     this.inputs = inputs;
@@ -33,9 +27,7 @@ final class DeliveryChecker {
   /** Checks {@code rows}, before which their reader has got {@code earlierRowCount} of the sink. */
   void checkDelivery(String sink, LogPosition entry, List<Tuple> rows, int earlierRowCount) {
     List<Tuple> otherRows = entries.putIfAbsent(entry, rows);
-    if (otherRows == null) {
-      getEntries(sink).add(entry);
-    }
+
     Promise.IDENTICAL_OUTPUT.require(
         otherRows == null || otherRows.equals(rows),
         () -> entry + " of " + sink + " was read as " + otherRows + " and as " + rows);
@@ -50,15 +42,6 @@ final class DeliveryChecker {
             () -> "number " + expected + " is expected, but the next row is " + row);
       }
     }
-  }
-
-  /** Returns the entries of {@code sink} that any reader has got. */
-  List<LogPosition> getEntries(String sink) {
-    return sinkEntries.computeIfAbsent(sink, _ -> new ArrayList<>());
-  }
-
-  List<Tuple> getRows(LogPosition entry) {
-    return requireNonNull(entries.get(entry));
   }
 
   /** Compares a reader's complete output with the producers' outcomes and with the oracle. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.client.LookupAnswer;
+import io.sealflow.client.SinkBatch;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
@@ -28,9 +29,8 @@ final class LookupChecker {
   /** {@code expiry} is the latest that any node knew of when the answer arrived. */
   private record Lookup(String sink, Tuple key, LookupAnswer answer, Map<LogId, Long> expiry) {}
 
-  private record SinkRecord(LogPosition entry, Tuple values) {}
+  private record SinkRecord(SinkBatch batch, Tuple values) {}
 
-  private final DeliveryChecker deliveries;
   private final Map<String, TableOracle> oracles = new HashMap<>();
   private final List<Lookup> lookups = new ArrayList<>();
 
@@ -40,8 +40,7 @@ final class LookupChecker {
   private Map<LogId, Long> expiry = Map.of();
 
   /** {@code analysis} has all tables. */
-  LookupChecker(Analysis analysis, DeliveryChecker deliveries) {
-    this.deliveries = deliveries;
+  LookupChecker(Analysis analysis) {
     analysis
         .tables()
         .forEach(table -> oracles.put(table.sink(), new TableOracle(analysis, table.sink())));
@@ -74,16 +73,16 @@ final class LookupChecker {
     lookups.add(new Lookup(sink, key, answer, expiry));
   }
 
-  /** The consumers must have read every sink to its end. */
-  void checkAnswers() {
+  /** {@code reader} must have read every sink to its end. */
+  void checkAnswers(SinkReader reader) {
     Map<List<Object>, List<SinkRecord>> records = new HashMap<>();
     oracles.forEach(
         (sink, oracle) -> {
-          for (LogPosition entry : sortEntries(sink)) {
-            for (Tuple values : deliveries.getRows(entry)) {
+          for (SinkBatch batch : sortBatches(reader.getBatches(sink))) {
+            for (Tuple values : Tuple.readBatch(batch.getExactRows())) {
               records
                   .computeIfAbsent(List.of(sink, oracle.getKey(values)), _ -> new ArrayList<>())
-                  .add(new SinkRecord(entry, values));
+                  .add(new SinkRecord(batch, values));
             }
           }
         });
@@ -93,10 +92,12 @@ final class LookupChecker {
   }
 
   /** Later versions have greater log ids, and a new table reads earlier logs in that order. */
-  private List<LogPosition> sortEntries(String sink) {
-    return deliveries.getEntries(sink).stream()
-        .filter(entry -> entry.offset() >= startOffsets.getOrDefault(entry.log(), 0L))
-        .sorted(Comparator.comparing(LogPosition::log).thenComparingLong(LogPosition::offset))
+  private List<SinkBatch> sortBatches(List<SinkBatch> batches) {
+    return batches.stream()
+        .filter(
+            batch ->
+                batch.getEntry().offset() >= startOffsets.getOrDefault(batch.getEntry().log(), 0L))
+        .sorted(Comparator.comparing(batch -> batch.getEntry().log()))
         .toList();
   }
 
@@ -112,7 +113,7 @@ final class LookupChecker {
     Tuple expected = null;
     boolean mayHaveExpired = true;
     for (SinkRecord record : records) {
-      if (answer.reflectsEntry(record.entry)) {
+      if (record.batch.isBefore(answer.getCursor())) {
         expected = expected == null ? record.values : oracle.selectLast(expected, record.values);
         mayHaveExpired =
             record.values.equals(expected) ? isExpired(lookup, record) : mayHaveExpired;
@@ -120,7 +121,7 @@ final class LookupChecker {
         Promise.CORRECT_LOOKUP.require(
             completeBefore == null
                 || oracle.getTimeMillis(record.values) >= completeBefore.toEpochMilli(),
-            () -> subject.get() + " lacks " + record);
+            () -> subject.get() + " lacks " + record.values);
       }
     }
     Batch row = answer.getExactRow();
@@ -132,6 +133,7 @@ final class LookupChecker {
   }
 
   private static boolean isExpired(Lookup lookup, SinkRecord record) {
-    return record.entry.offset() < lookup.expiry.getOrDefault(record.entry.log(), 0L);
+    LogPosition entry = record.batch.getEntry();
+    return entry.offset() < lookup.expiry.getOrDefault(entry.log(), 0L);
   }
 }

@@ -7,7 +7,6 @@ import io.sealflow.client.ConsumerException;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.LookupAnswer;
 import io.sealflow.client.SealflowClient;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
@@ -28,17 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class LookupClient {
   private static final int MAX_PAUSE_MILLIS = 60;
 
-  /** A call, and the last entry that a consumer had got before the cursor that it requires. */
   private record Call(
       String sink,
       List<Tuple> keys,
-      @Nullable LogPosition requiredEntry,
+      @Nullable Cursor requiredCursor,
       @Nullable Instant requiredTime) {}
 
   private final RandomGenerator random;
   private final SealflowClient client;
   private final Workload workload;
-  private final DeliveryChecker deliveries;
+
   private final LookupChecker checker;
   private final Map<String, List<LookupAnswer>> previousAnswers = new HashMap<>();
   private final Map<List<Object>, Instant> completeTimes = new HashMap<>();
@@ -50,7 +48,7 @@ final class LookupClient {
         run.getCluster()
             .connect(simulation.addClient(new Principal(Principal.Role.CONSUMER, "lookups")));
     workload = run.getWorkload();
-    deliveries = run.getDeliveries();
+
     this.checker = checker;
     SimulatedPipeline.TABLES.forEach(table -> scheduleCall(table.getKey()));
   }
@@ -68,15 +66,12 @@ final class LookupClient {
 
   private void startCall(String sink) {
     SinkReader reader = workload.getReaders().get(random.nextInt(workload.getReaders().size()));
-    boolean needsCursor = random.nextInt(4) == 0;
-    Cursor cursor = needsCursor ? reader.getCursor(sink) : null;
+    Cursor cursor = random.nextInt(4) == 0 ? reader.getCursor(sink) : null;
     Instant time =
         checker.getOracle(sink).hasSealedTime() && random.nextInt(8) == 0
             ? Instant.ofEpochMilli(workload.getEventTimeMillis() - random.nextInt(3000))
             : null;
-    Call call =
-        new Call(
-            sink, drawKeys(sink, reader), needsCursor ? reader.getLastEntry(sink) : null, time);
+    Call call = new Call(sink, drawKeys(sink, reader), cursor, time);
     Duration wait = Duration.ofMillis(random.nextInt(3) * 300L);
     var _ =
         client
@@ -128,15 +123,12 @@ final class LookupClient {
     scheduleCall(call.sink);
   }
 
-  /** Compares the recent entries, among which two cursors of a running pipeline differ. */
   private void checkOrder(String sink, List<LookupAnswer> answers) {
-    List<LookupAnswer> previous = requireNonNullElse(previousAnswers.put(sink, answers), List.of());
-    List<LogPosition> entries = deliveries.getEntries(sink);
-    for (LogPosition entry : entries.subList(Math.max(0, entries.size() - 64), entries.size())) {
+    for (LookupAnswer previous :
+        requireNonNullElse(previousAnswers.put(sink, answers), List.<LookupAnswer>of())) {
       Promise.CORRECT_LOOKUP.require(
-          previous.stream().noneMatch(answer -> answer.reflectsEntry(entry))
-              || answers.stream().allMatch(answer -> answer.reflectsEntry(entry)),
-          () -> "an answer of " + sink + " lacks " + entry + ", which an earlier one reflects");
+          answers.stream().noneMatch(answer -> answer.getCursor().isBehind(previous.getCursor())),
+          () -> "one of the answers " + answers + " of " + sink + " is older than " + previous);
     }
   }
 
@@ -145,7 +137,7 @@ final class LookupClient {
     Instant time = answer.getCompleteBefore();
     Instant previousTime = time == null ? null : completeTimes.put(List.of(call.sink, key), time);
     Promise.CORRECT_LOOKUP.require(
-        (call.requiredEntry == null || answer.reflectsEntry(call.requiredEntry))
+        (call.requiredCursor == null || !answer.getCursor().isBehind(call.requiredCursor))
             && Stream.of(call.requiredTime, previousTime)
                 .allMatch(least -> least == null || !requireNonNull(time).isBefore(least)),
         () ->

@@ -32,8 +32,7 @@ final class LookupScenario {
                 : finalVariant);
     run = new ClusterSimulation(simulation, pipelines, pipeline);
     replacer = new Replacer(simulation, run.getCluster(), pipelines, pipeline);
-    checker =
-        new LookupChecker(pipelines.getPipeline(finalVariant).analysis(), run.getDeliveries());
+    checker = new LookupChecker(pipelines.getPipeline(finalVariant).analysis());
     run.addMetadataObserver(checker::observeMetadata);
   }
 
@@ -64,7 +63,7 @@ final class LookupScenario {
             "an answer of " + table.getKey(), () -> client.getAnswerCount(table.getKey()) > count);
       }
     }
-    checker.checkAnswers();
+    checker.checkAnswers(run.getWorkload().getReaders().getFirst());
     return run.getFaults().getCounts();
   }
 }

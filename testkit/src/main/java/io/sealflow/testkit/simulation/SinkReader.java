@@ -32,7 +32,7 @@ final class SinkReader {
   private final DeliveryChecker checker;
   private final Map<String, List<Tuple>> rows = new LinkedHashMap<>();
   private final Map<String, Cursor> cursors = new HashMap<>();
-  private final Map<String, LogPosition> lastEntries = new HashMap<>();
+  private final Map<String, List<SinkBatch>> batches = new HashMap<>();
   private final Map<String, SinkConsumer> consumers = new LinkedHashMap<>();
   private SimulatedClient process;
 
@@ -67,9 +67,8 @@ final class SinkReader {
     return cursors.get(sink);
   }
 
-  /** Returns the last entry of {@code sink} before {@link #getCursor}, or null. */
-  @Nullable LogPosition getLastEntry(String sink) {
-    return lastEntries.get(sink);
+  List<SinkBatch> getBatches(String sink) {
+    return batches.computeIfAbsent(sink, _ -> new ArrayList<>());
   }
 
   boolean isOpen() {
@@ -106,7 +105,7 @@ final class SinkReader {
         List<Tuple> delivered = Tuple.readBatch(batch.getExactRows());
         checker.checkDelivery(sink, batch.getEntry(), delivered, getRows(sink).size());
         getRows(sink).addAll(delivered);
-        lastEntries.put(sink, batch.getEntry());
+        getBatches(sink).add(batch);
       }
     } catch (InterruptedException exception) {
       throw new IllegalStateException(exception);

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** A pipeline and the deterministic load on its sources. */
@@ -39,10 +40,14 @@ public final class Workload {
   private final List<SourceLoad> sources = new ArrayList<>();
 
   public Workload(WorkloadSettings settings) {
+    this(settings, UnaryOperator.identity());
+  }
+
+  private Workload(WorkloadSettings settings, UnaryOperator<PipelineFiles> edit) {
     this.settings = settings;
     cardEvents = new CardEventGenerator(settings);
     holdThresholdCents = computeHoldThreshold(settings, cardEvents.getMerchants());
-    files = readFiles(settings, holdThresholdCents);
+    files = edit.apply(readFiles(settings, holdThresholdCents));
     pipeline = PipelineLoader.load(files);
 
     boolean isPivara = settings.kind().isPivara();
@@ -65,6 +70,22 @@ public final class Workload {
     if (isPivara) {
       sources.addAll(new PivaraSources(settings, pipeline, cardEvents).createLoads());
     }
+  }
+
+  /** Returns this workload with the key {@code field} on {@code sink}, which changes no record. */
+  public Workload withSinkKey(String sink, String field) {
+    if (pipeline.sinks().stream().noneMatch(declared -> declared.stream().equals(sink))) {
+      throw new IllegalArgumentException(
+          "the workload " + settings.kind() + " has no sink '" + sink + "'");
+    }
+    String pattern = "(?s)(\nsinks:.*\\W)(" + Pattern.quote(sink) + ")\\b";
+    return new Workload(
+        settings,
+        original ->
+            new PipelineFiles(
+                original.fileName(),
+                original.text().replaceFirst(pattern, "$1{stream: $2, key: [" + field + "]}"),
+                original.tables()));
   }
 
   public WorkloadSettings getSettings() {

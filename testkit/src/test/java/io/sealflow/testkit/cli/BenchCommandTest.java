@@ -49,7 +49,18 @@ class BenchCommandTest {
   void demoVerifiesItsRunAndShowsDivergenceOnlyWithoutCoordination() {
     assertThat(runCommand(0, "demo"))
         .contains("Verified: 200,000 saved events", "With the planned seals, they disagree on 0 of")
-        .containsPattern("Without coordination, they disagree on [1-9]");
+        .containsPattern("Without coordination, they disagree on [1-9]")
+        .containsPattern(
+            "get fraud_holds \\d+\n\\{\"record\":\\{\"merchant_id\".*\n.*\n\\{\"record\":null,.*\n$");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--lookup-batch 10 --fault worker-kill --outage 1 --recovery 15", "--lookup-http"})
+  void checksEveryAnswerOfItsLookups(String options) throws IOException {
+    JsonNode report = runForJson(0, "bench --duration 5 --lookups 1000 " + options + SMALL_LOAD);
+    assertThat(report.get("lookups_per_second").asLong()).isPositive();
+    assertThat(report.get("lookup_p999_ms").asDouble())
+        .isGreaterThanOrEqualTo(report.get("lookup_p99_ms").asDouble());
   }
 
   @Test

@@ -2,35 +2,38 @@ package io.sealflow.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import io.sealflow.protocol.batch.Column;
-import java.time.Duration;
+
 import io.sealflow.api.FieldType;
-import java.util.List;
+import io.sealflow.client.SinkTable;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.lookup.LookupMessages;
-import io.sealflow.protocol.wire.Message;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sealflow.simulator.SimulatedClient;
-import io.sealflow.simulator.SimulatedNode;
-import io.sealflow.simulator.Simulation;
-import io.sealflow.client.SinkTable;
-import io.sealflow.protocol.lookup.TableCodec;
-import io.sealflow.protocol.lookup.TableLayout;
-import io.sealflow.protocol.lookup.TablePosition;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.lookup.LookupMessages.Lookup;
 import io.sealflow.protocol.lookup.LookupMessages.LookupRefusal;
 import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.protocol.lookup.LookupMessages.Reason;
+import io.sealflow.protocol.lookup.TableCodec;
+import io.sealflow.protocol.lookup.TableLayout;
+import io.sealflow.protocol.lookup.TablePosition;
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one replica of a table answers to a client that has no earlier position to require. */
 class TableFaultTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final SimulatedPipeline PIPELINE =
-      SimulatedPipeline.compile(new SimulatedPipeline.Variant(false, false, false, false, false, 1, true).withTableCount(4));
+      SimulatedPipeline.compile(
+          new SimulatedPipeline.Variant(false, false, false, false, false, 1, true)
+              .withTableCount(4));
 
   private final List<Message> replies = new ArrayList<>();
   private Simulation simulation;
@@ -110,8 +113,12 @@ class TableFaultTest {
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(run.waitFor("the hold", holds.lookUpKey(key)).isPresent()).isFalse();
     LogId log = reader.getBatches(SimulatedPipeline.TOTALS).getLast().getEntry().log();
-    assertThat(run.getMetadata().getTruncationOffset(log)).isGreaterThan(reader.getBatches(SimulatedPipeline.TOTALS).getLast().getEntry().offset());
-    assertThat(run.waitFor("the total", openTable(SimulatedPipeline.TOTALS).lookUpKey(key)).isPresent()).isTrue();
+    assertThat(run.getMetadata().getTruncationOffset(log))
+        .isGreaterThan(reader.getBatches(SimulatedPipeline.TOTALS).getLast().getEntry().offset());
+    assertThat(
+            run.waitFor("the total", openTable(SimulatedPipeline.TOTALS).lookUpKey(key))
+                .isPresent())
+        .isTrue();
   }
 
   private void startCluster(long seed) {
@@ -122,13 +129,18 @@ class TableFaultTest {
     process.getNetwork().setHandler(LookupReply.class, (_, reply) -> replies.add(reply));
     process.getNetwork().setHandler(LookupRefusal.class, (_, refusal) -> replies.add(refusal));
     simulation.runFor(Duration.ofSeconds(4));
-    totals = requireNonNull(TableLayout.find(run.getMetadata().getVersions(), SimulatedPipeline.TOTALS));
-    replicas = run.getMetadata().getShardNodes(totals.stage(), 0).stream().map(simulation::getNode).toList();
+    totals =
+        requireNonNull(TableLayout.find(run.getMetadata().getVersions(), SimulatedPipeline.TOTALS));
+    replicas =
+        run.getMetadata().getShardNodes(totals.stage(), 0).stream()
+            .map(simulation::getNode)
+            .toList();
     replicas.forEach(this::awaitAnswer);
   }
 
   private SinkTable openTable(String sink) {
-    return run.waitFor("the table", run.getCluster().connect(simulation.addClient()).openTable(sink));
+    return run.waitFor(
+        "the table", run.getCluster().connect(simulation.addClient()).openTable(sink));
   }
 
   private LookupReply awaitAnswer(SimulatedNode replica) {
@@ -143,10 +155,25 @@ class TableFaultTest {
 
   /** Returns null if the replica is silent. */
   private @Nullable Message askReplica(SimulatedNode replica) {
-    byte[] key = TableCodec.encodeKey(List.of(Column.of(FieldType.INT64, new long[] {1})), 0, new WireWriter());
-    Lookup lookup = new Lookup(0, SimulatedPipeline.TOTALS, totals.stage(), 0, List.of(key), TablePosition.START, LookupMessages.NOT_COMPLETE, 0);
+    byte[] key =
+        TableCodec.encodeKey(
+            List.of(Column.of(FieldType.INT64, new long[] {1})), 0, new WireWriter());
+    Lookup lookup =
+        new Lookup(
+            0,
+            SimulatedPipeline.TOTALS,
+            totals.stage(),
+            0,
+            List.of(key),
+            TablePosition.START,
+            LookupMessages.NOT_COMPLETE,
+            0);
     replies.clear();
-    process.getLoop().execute(() -> process.getNetwork().getPeer(replica.getAddress()).send(lookup));
-    return simulation.tryRunUntil(() -> !replies.isEmpty(), Duration.ofMillis(50)) ? replies.getFirst() : null;
+    process
+        .getLoop()
+        .execute(() -> process.getNetwork().getPeer(replica.getAddress()).send(lookup));
+    return simulation.tryRunUntil(() -> !replies.isEmpty(), Duration.ofMillis(50))
+        ? replies.getFirst()
+        : null;
   }
 }

@@ -33,8 +33,7 @@ public final class TableDriver implements InputDriver {
    * shards receive it meanwhile, so a client that has seen it finds them all able to answer at once
    * (journal/lookups.md).
    */
-  private static final Duration APPLY_DELAY =
-      Duration.ofMillis(50);
+  private static final Duration APPLY_DELAY = Duration.ofMillis(50);
 
   /** The replica that the driver updates. */
   public interface Table {
@@ -50,9 +49,9 @@ public final class TableDriver implements InputDriver {
     void onAdvance(boolean isMetadataNew);
 
     /** Answers the lookups that have waited for the device. */
-void answerLoadedLookups();
+    void answerLoadedLookups();
 
-/** Returns whether a lookup waits for further entries. */
+    /** Returns whether a lookup waits for further entries. */
     boolean hasDemand();
 
     void onInputClosed();
@@ -115,7 +114,7 @@ void answerLoadedLookups();
       return hasSpillSpace.getAsBoolean() && table.continuePreparation();
     }
     table.answerLoadedLookups();
-boolean hasWorked = receiveChunks();
+    boolean hasWorked = receiveChunks();
     hasWorked |= applyNextEntry();
     // Lookups must not see the markers of a step without the step.
     boolean isMetadataNew = false;

@@ -1,11 +1,12 @@
 package io.sealflow.worker.lookup;
 
+import io.sealflow.store.SortedStore;
 import java.util.ArrayList;
 import java.util.List;
-import io.sealflow.store.SortedStore;
+
 /**
- * The lookups of a table that exceeds the page cache. Another thread loads their pages, for all that
- * have arrived during the previous load, so the event loop never waits for the device.
+ * The lookups of a table that exceeds the page cache. Another thread loads their pages, for all
+ * that have arrived during the previous load, so the event loop never waits for the device.
  */
 final class ColdLookups {
   private final SortedStore store;
@@ -44,7 +45,8 @@ final class ColdLookups {
       loading = queued;
       queued = new ArrayList<>();
       queuedKeyCount = 0;
-      store.prefetchKeys(loading.stream().flatMap(pending -> pending.lookup().keys().stream()).toList());
+      store.prefetchKeys(
+          loading.stream().flatMap(pending -> pending.lookup().keys().stream()).toList());
     }
   }
 }

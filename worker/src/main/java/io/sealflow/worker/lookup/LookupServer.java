@@ -1,6 +1,5 @@
 package io.sealflow.worker.lookup;
 
-import io.sealflow.worker.shard.ShardScheduler;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.lookup.LookupMessages;
@@ -11,6 +10,7 @@ import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
 import io.sealflow.protocol.lookup.LookupMessages.TableProbeReply;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.worker.shard.ShardId;
+import io.sealflow.worker.shard.ShardScheduler;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ public final class LookupServer {
   static final Duration TICK = Duration.ofMillis(160);
 
   private final ShardScheduler scheduler;
-private final Function<ShardId, @Nullable TableReplica> tables;
+  private final Function<ShardId, @Nullable TableReplica> tables;
 
   /**
    * Starts the server.
@@ -33,9 +33,12 @@ private final Function<ShardId, @Nullable TableReplica> tables;
    */
   public LookupServer(
       NodeContext node,
-      ClusterMetadata metadata, ShardScheduler scheduler, Set<ShardId> shards,
+      ClusterMetadata metadata,
+      ShardScheduler scheduler,
+      Set<ShardId> shards,
       Function<ShardId, @Nullable TableReplica> tables) {
-    this.tables = tables; this.scheduler = scheduler;
+    this.tables = tables;
+    this.scheduler = scheduler;
     node.network().setHandler(Lookup.class, this::onLookup);
     node.network()
         .setHandler(
@@ -51,7 +54,8 @@ private final Function<ShardId, @Nullable TableReplica> tables;
         _ -> shards.forEach(id -> visitTable(id, TableReplica::answerWaitingLookups)));
   }
 
-  private void onLookup(Peer client, Lookup lookup) { scheduler.recordRequest();
+  private void onLookup(Peer client, Lookup lookup) {
+    scheduler.recordRequest();
     TableReplica table = tables.apply(new ShardId(lookup.stage(), lookup.shard()));
     if (!client.getPrincipal().canReadSink(lookup.sink())) {
       client.send(new LookupRefusal(lookup.requestId(), Reason.PERMISSION_DENIED));

@@ -10,7 +10,6 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateStatistics;
-import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
@@ -73,11 +72,14 @@ final class TableEngine implements StageEngine {
   private long lookupCount;
   private boolean needsEarlierRecords;
 
-  TableEngine(ShardContext context, TableLayout layout, Context resources) { MemoryBudget budget = resources.memoryBudget();
+  TableEngine(ShardContext context, TableLayout layout, Context resources) {
+    MemoryBudget budget = resources.memoryBudget();
     this.context = context;
     this.layout = layout;
     keys = context.getKeyRange();
-    directory = new RunDirectory(resources.spillDirectory(), budget::hasSpillSpace, resources.stateExecutors());
+    directory =
+        new RunDirectory(
+            resources.spillDirectory(), budget::hasSpillSpace, resources.stateExecutors());
     long bufferBytes = budget.getStatePool().getCapacityBytes() / BUFFERS_PER_POOL;
     store =
         new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
@@ -107,9 +109,11 @@ final class TableEngine implements StageEngine {
   }
 
   /** Returns the store, for reads that must not wait for the device. */
-SortedStore getStore() { return store; }
+  SortedStore getStore() {
+    return store;
+  }
 
-long[] getCompleteBefore(List<byte[]> requestedKeys) {
+  long[] getCompleteBefore(List<byte[]> requestedKeys) {
     return seals.getCompleteBefore(requestedKeys);
   }
 
@@ -131,7 +135,10 @@ long[] getCompleteBefore(List<byte[]> requestedKeys) {
   @Override
   public void flush() {}
 
-@Override public boolean awaitsDisk() { return store.isBacklogged(); }
+  @Override
+  public boolean awaitsDisk() {
+    return store.isBacklogged();
+  }
 
   @Override
   public void beginStep(SealStep step) {

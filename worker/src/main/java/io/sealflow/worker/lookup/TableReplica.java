@@ -1,20 +1,17 @@
 package io.sealflow.worker.lookup;
 
-import io.sealflow.protocol.engine.StageEngine;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.ForwardingEngine;
-import io.sealflow.protocol.engine.MemoryBudget;
-import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.LookupMessages.Lookup;
-import io.sealflow.protocol.lookup.LookupMessages.LookupRefusal;
 import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.protocol.lookup.LookupMessages.Reason;
 import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
@@ -43,22 +40,18 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
   /** A client repeats a longer wait, so the replica keeps little for one that has gone. */
   private static final int MAX_WAIT_MILLIS = 1000;
 
-  
-
   /** A reply ends with the keys of the read that exceeds this. */
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
   /** The keys of one read of the store. With records of the maximum size, they fit a message. */
   private static final int READ_KEY_COUNT = 16;
 
-  
-
   private final ShardContext context;
   private final TableLayout layout;
   private final TableEngine table;
   private final TableFreshness freshness;
   private final ColdLookups coldLookups;
-private final List<PendingLookup> waitingLookups = new ArrayList<>();
+  private final List<PendingLookup> waitingLookups = new ArrayList<>();
   private int waitingKeyCount;
   private @Nullable TableDriver driver;
   private @Nullable TableBuild build;
@@ -76,7 +69,8 @@ private final List<PendingLookup> waitingLookups = new ArrayList<>();
     this.context = context;
     this.layout = layout;
     this.table = table;
-    freshness = new TableFreshness(context, layout); coldLookups = new ColdLookups(table.getStore());
+    freshness = new TableFreshness(context, layout);
+    coldLookups = new ColdLookups(table.getStore());
   }
 
   /** Returns a replica with empty state. */
@@ -147,7 +141,8 @@ private final List<PendingLookup> waitingLookups = new ArrayList<>();
 
   void onTick() {
     if (isPrepared()) {
-      freshness.sendProbes(this::updateFreshness); answerLoadedLookups();
+      freshness.sendProbes(this::updateFreshness);
+      answerLoadedLookups();
       answerWaitingLookups();
     }
   }
@@ -169,51 +164,59 @@ private final List<PendingLookup> waitingLookups = new ArrayList<>();
     }
   }
 
-    void onLookup(Peer client, Lookup lookup) {
-long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(lookup.waitMillis(), MIN_WAIT_MILLIS, MAX_WAIT_MILLIS));
-PendingLookup pending = new PendingLookup(client, lookup, context.node().loop().getMonotonicNanos() + waitNanos);
-if (!lookup.sink().equals(layout.sink().name())) {
-  pending.sendRefusal(Reason.NOT_RUNNING);
+  void onLookup(Peer client, Lookup lookup) {
+    long waitNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            Math.clamp(lookup.waitMillis(), MIN_WAIT_MILLIS, MAX_WAIT_MILLIS));
+    PendingLookup pending =
+        new PendingLookup(client, lookup, context.node().loop().getMonotonicNanos() + waitNanos);
+    if (!lookup.sink().equals(layout.sink().name())) {
+      pending.sendRefusal(Reason.NOT_RUNNING);
 
-} else if (!handleLookup(pending, false)) {
-  context.listener().onReady();
-}
-}
-
-/** Answers the waiting lookups that it can, and refuses those whose wait has ended. */
-void answerWaitingLookups() {
-if (!waitingLookups.isEmpty()) {
-List<PendingLookup> candidates = List.copyOf(waitingLookups);
-waitingLookups.clear();
-waitingKeyCount = 0;
-candidates.forEach(pending -> handleLookup(pending, false));
-}
-}
-
-@Override
-public void answerLoadedLookups() {
-coldLookups.pollLoaded().forEach(pending -> handleLookup(pending, true));
-}
-
-/** Returns false if the lookup waits for input. {@code isLoaded} tells that its pages are cached. */
-private boolean handleLookup(PendingLookup pending, boolean isLoaded) {
-Reason reason = tryAnswer(pending, isLoaded);
-if (reason == Reason.NOT_REACHED && context.node().loop().getMonotonicNanos() - pending.deadlineNanos() < 0) {
-  if (waitingKeyCount < PendingLookup.MAX_QUEUED_KEY_COUNT) {
-    waitingLookups.add(pending);
-    waitingKeyCount += pending.lookup().keys().size();
-    return false;
+    } else if (!handleLookup(pending, false)) {
+      context.listener().onReady();
+    }
   }
-  reason = Reason.OVERLOADED;
-}
-if (reason != null) { pending.sendRefusal(reason); }
-return true;
-}
 
-/** Returns null if it has sent the answers, or has started to load their pages. */
-private @Nullable Reason tryAnswer(PendingLookup pending, boolean isLoaded) {
-Lookup lookup = pending.lookup();
-Reason reason = findObstacle(lookup.position());
+  /** Answers the waiting lookups that it can, and refuses those whose wait has ended. */
+  void answerWaitingLookups() {
+    if (!waitingLookups.isEmpty()) {
+      List<PendingLookup> candidates = List.copyOf(waitingLookups);
+      waitingLookups.clear();
+      waitingKeyCount = 0;
+      candidates.forEach(pending -> handleLookup(pending, false));
+    }
+  }
+
+  @Override
+  public void answerLoadedLookups() {
+    coldLookups.pollLoaded().forEach(pending -> handleLookup(pending, true));
+  }
+
+  /**
+   * Returns false if the lookup waits for input. {@code isLoaded} tells that its pages are cached.
+   */
+  private boolean handleLookup(PendingLookup pending, boolean isLoaded) {
+    Reason reason = tryAnswer(pending, isLoaded);
+    if (reason == Reason.NOT_REACHED
+        && context.node().loop().getMonotonicNanos() - pending.deadlineNanos() < 0) {
+      if (waitingKeyCount < PendingLookup.MAX_QUEUED_KEY_COUNT) {
+        waitingLookups.add(pending);
+        waitingKeyCount += pending.lookup().keys().size();
+        return false;
+      }
+      reason = Reason.OVERLOADED;
+    }
+    if (reason != null) {
+      pending.sendRefusal(reason);
+    }
+    return true;
+  }
+
+  /** Returns null if it has sent the answers, or has started to load their pages. */
+  private @Nullable Reason tryAnswer(PendingLookup pending, boolean isLoaded) {
+    Lookup lookup = pending.lookup();
+    Reason reason = findObstacle(lookup.position());
     if (reason != null) {
       return reason;
     }
@@ -224,9 +227,14 @@ Reason reason = findObstacle(lookup.position());
           return Reason.NOT_REACHED;
         }
       }
-      if (!isLoaded && table.getStore().isCold()) { return coldLookups.tryAdd(pending) ? null : Reason.OVERLOADED; }
-pending.client().send(new LookupReply(
-              lookup.requestId(), getPosition(), readRecords(lookup.keys()), completeBefore));
+      if (!isLoaded && table.getStore().isCold()) {
+        return coldLookups.tryAdd(pending) ? null : Reason.OVERLOADED;
+      }
+      pending
+          .client()
+          .send(
+              new LookupReply(
+                  lookup.requestId(), getPosition(), readRecords(lookup.keys()), completeBefore));
       return null;
     } catch (WireFormatException _) {
       return Reason.INVALID_KEY;

@@ -63,13 +63,14 @@ record TableRow(byte[] record, long timeMillis, int timeMicros, List<LogPosition
   }
 
   /**
- * Returns this row as it lasts for the records of {@code earlier} and then {@code entry}. Those of
- * earlier pipeline versions, whose outputs precede {@code firstOutput}, expire no later.
- */
+   * Returns this row as it lasts for the records of {@code earlier} and then {@code entry}. Those
+   * of earlier pipeline versions, whose outputs precede {@code firstOutput}, expire no later.
+   */
   TableRow withEntries(List<LogPosition> earlier, LogPosition entry, int firstOutput) {
 
     List<LogPosition> merged = new ArrayList<>(earlier);
-    merged.removeIf(other -> other.log().equals(entry.log()) || other.log().group().index() < firstOutput);
+    merged.removeIf(
+        other -> other.log().equals(entry.log()) || other.log().group().index() < firstOutput);
     merged.add(entry);
     return new TableRow(record, timeMillis, timeMicros, merged);
   }

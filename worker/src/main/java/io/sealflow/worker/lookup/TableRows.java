@@ -64,7 +64,9 @@ final class TableRows {
     }
     storeRows(
         lastRows.keySet().stream().map(ByteBuffer::array).toList(),
-        new ArrayList<>(lastRows.values()), entry, layout.versions().getVersion(version).outputs().start());
+        new ArrayList<>(lastRows.values()),
+        entry,
+        layout.versions().getVersion(version).outputs().start());
   }
 
   /** Returns nulls without a sealed time, or if an earlier version of the sink lacks its field. */
@@ -76,14 +78,17 @@ final class TableRows {
         : Column.ofNulls(FieldType.TIMESTAMP, rows.rowCount());
   }
 
-  private void storeRows(List<byte[]> newKeys, List<TableRow> newRows, LogPosition entry, int firstOutput) {
+  private void storeRows(
+      List<byte[]> newKeys, List<TableRow> newRows, LogPosition entry, int firstOutput) {
     if (layout.key().selectsByTime()) {
       store.readValues(
           newKeys,
           (value, index) -> {
             TableRow stored = TableRow.decodeRow(value);
             newRows.set(
-                index, selectLast(stored, newRows.get(index)).withEntries(stored.entries(), entry, firstOutput));
+                index,
+                selectLast(stored, newRows.get(index))
+                    .withEntries(stored.entries(), entry, firstOutput));
           });
     }
     for (int index = 0; index < newKeys.size(); index++) {

@@ -1,12 +1,12 @@
 package io.sealflow.worker.shard;
 
-import java.util.concurrent.TimeUnit;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -25,10 +25,10 @@ public final class ShardScheduler {
 
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-/** The slice of a node that answers lookups, each of which waits for the rest of one. */
-private static final long SERVING_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+  /** The slice of a node that answers lookups, each of which waits for the rest of one. */
+  private static final long SERVING_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
-private static final long SERVING_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SERVING_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Bounds the quanta of a slice under a simulated clock, which stands still during a task. */
   private static final int MAX_QUANTA_PER_SLICE = 4096;
@@ -104,7 +104,11 @@ private static final long SERVING_PERIOD_NANOS = Duration.ofSeconds(1).toNanos()
       if (!isScheduled) {
         isScheduled = true;
         // A slice in this iteration of the loop would delay the replies that it has queued.
-if (isServing(loop.getMonotonicNanos())) { loop.schedule(Duration.ZERO, ShardScheduler.this::runSlice); } else { loop.execute(ShardScheduler.this::runSlice); }
+        if (isServing(loop.getMonotonicNanos())) {
+          loop.schedule(Duration.ZERO, ShardScheduler.this::runSlice);
+        } else {
+          loop.execute(ShardScheduler.this::runSlice);
+        }
       }
     }
 
@@ -167,7 +171,7 @@ if (isServing(loop.getMonotonicNanos())) { loop.schedule(Duration.ZERO, ShardSch
   private long backgroundCreditNanos;
 
   private long nextSequence;
-private long servingEndNanos = Long.MIN_VALUE;
+  private long servingEndNanos = Long.MIN_VALUE;
   private boolean isScheduled;
   private long totalBusyNanos;
 
@@ -183,15 +187,19 @@ private long servingEndNanos = Long.MIN_VALUE;
   }
 
   /** Shortens the slices for a second, because a client waits for each request to this node. */
-public void recordRequest() { servingEndNanos = loop.getMonotonicNanos() + SERVING_PERIOD_NANOS; }
+  public void recordRequest() {
+    servingEndNanos = loop.getMonotonicNanos() + SERVING_PERIOD_NANOS;
+  }
 
-private boolean isServing(long nowNanos) { return nowNanos < servingEndNanos; }
+  private boolean isServing(long nowNanos) {
+    return nowNanos < servingEndNanos;
+  }
 
-private void runSlice() {
+  private void runSlice() {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
-long sliceNanos = isServing(nowNanos) ? SERVING_SLICE_NANOS : SLICE_NANOS;
-for (int quantumCount = 0;
+    long sliceNanos = isServing(nowNanos) ? SERVING_SLICE_NANOS : SLICE_NANOS;
+    for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
         quantumCount++) {
       if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > sliceNanos) {
