@@ -74,7 +74,7 @@ A later seed had two replicas at different records and a third without a checkpo
 
 ## Fusing custom components again
 
-Not built. Fused components share an input position, so a stopped one needs a position of its own. These parts are already for each component: its output
+The design below was not built; [another](fused-components.md) was. Fused components share an input position, so a stopped one needs a position of its own. These parts are already for each component: its output
 logs with their frontiers, the decision's record, and the sections of a snapshot.
 
 | Option | Assessment |

@@ -4,18 +4,24 @@ import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.engine.shard.ShardEngine;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.plan.Plan;
+import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StoredPlans;
+import io.sealflow.plan.Task;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.SinkKey;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Makes the stored plan of a bundle executable. */
 public final class PipelineCompiler implements CompiledPipeline.Compiler {
@@ -62,6 +68,33 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
       List<Integer> counts = new ArrayList<>(plan.topology().getShardCounts());
       counts.set(stage, shardCount);
       return new Compiled(plan.withShardCounts(counts), olderSnapshots);
+    }
+
+    @Override
+    public CompiledPipeline withJars(String component, List<byte[]> jars) {
+      return new Compiled(
+          plan.withCatalog(plan.catalog().withJars(component, jars)), olderSnapshots);
+    }
+
+    @Override
+    public List<String> getIsolatedComponents(int stageIndex) {
+      Stage stage = plan.topology().stages().get(stageIndex);
+      if (!plan.graph().getPipeline().rules().isAtLeast(RuleVersion.V4)
+          || stage.mode() != Stage.Mode.SEAL
+          || stage.components().size() < 2) {
+        return List.of();
+      }
+      StagePlan stagePlan = plan.stages().get(stageIndex);
+      Map<Integer, String> components = new HashMap<>();
+      for (Task task : stagePlan.tasks()) {
+        if (!task.canShareSlots()) {
+          return List.of();
+        }
+        stagePlan.getOutputs(task).forEach(output -> components.put(output, task.getName()));
+      }
+      return stage.outputs().stream()
+          .map(output -> Objects.requireNonNull(components.get(output)))
+          .toList();
     }
 
     @Override

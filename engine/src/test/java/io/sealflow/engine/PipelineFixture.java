@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.local.LocalPipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
@@ -96,6 +98,19 @@ final class PipelineFixture {
     CompiledPipeline next = compilePipeline(componentsAndSinks, rules, shardCount);
     topology = next.getTopology();
     pipeline = pipeline.replace(next, Set.of(restoredComponents));
+  }
+
+  /** As {@link #replace}, from rules before V4, whose sources keep their precision. */
+  void replaceRules(
+      String componentsAndSinks, RuleVersion rules, int shardCount, String... restoredComponents)
+      throws IOException {
+    PipelineFiles files =
+        new PipelineFiles("pipeline.yaml", getText(componentsAndSinks), Map.of(), rules);
+    Bundle next = Bundles.create(files, List.of(), Map.of("shards", String.valueOf(shardCount)));
+    next = StoredPlans.withMillisecondNames(next, Set.of(TimestampDefaults.ALL_NAMES));
+    CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.planBundle(next, rules));
+    topology = compiled.getTopology();
+    pipeline = pipeline.replace(compiled, Set.of(restoredComponents));
   }
 
   static CompiledPipeline compilePipeline(

@@ -115,7 +115,7 @@ class PlannerTest {
 
   @ParameterizedTest
   @CsvSource({"amount_profile", "card_velocity", "impossible_travel"})
-  void customComponentSharesNoStage(String component) {
+  void customComponentWithUnknownStateSharesNoStage(String component) {
     assertThat(findStage(planPivara("planned"), component).components()).containsExactly(component);
   }
 

@@ -17,11 +17,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Under the rules V2, two custom components with one sort and one key share their slots, but not
- * their state.
+ * Under the rules V2 and V4, two custom components with one sort and one key share their slots, but
+ * not their state.
  */
 class SharedSlotsTest {
   private static final String COMPONENT =
@@ -72,11 +72,11 @@ class SharedSlotsTest {
   }
 
   private static PipelineFixture runPipeline(
-      RuleVersion finalRules, String components, String sinks, String... names) throws IOException {
+      RuleVersion rules, RuleVersion finalRules, String components, String sinks, String... names)
+      throws IOException {
     String text = "components:\n" + components + "sinks: [" + sinks + "]\n";
     PipelineFixture fixture =
-        new PipelineFixture(
-            PipelineFixture.compilePipeline(text, RuleVersion.V2, 2), Long.MAX_VALUE);
+        new PipelineFixture(PipelineFixture.compilePipeline(text, rules, 2), Long.MAX_VALUE);
     Random random = new Random(1);
     for (long second = 0; second < 20; second++) {
       for (int event = 0; event < 300; event++) {
@@ -88,11 +88,12 @@ class SharedSlotsTest {
       }
       fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second + 1000));
       if (second % 7 == 6) {
-        fixture.replace(text, RuleVersion.V2, 1 + (int) second % 4, names);
-        assertThat(fixture.getStage(names[0]).components()).containsExactlyInAnyOrder(names);
+        fixture.replace(text, rules, 1 + (int) second % 4, names);
+        assertThat(fixture.getStage(names[0]).components())
+            .hasSize(rules == RuleVersion.V3 ? 1 : names.length);
       } else if (second == 16) {
         // Also under V2: a replacement changes how getRows interleaves the shards.
-        fixture.replace(text, finalRules, 2, names);
+        fixture.replaceRules(text, finalRules, 2, names);
       }
     }
     fixture.pipeline.finish();
@@ -102,23 +103,26 @@ class SharedSlotsTest {
   }
 
   /**
-   * A replacement under the rules V3 moves the components to separate stages. The reference runs
-   * keep the rules V2, so an error of that switch cannot affect both sides.
+   * A replacement under the rules V3 moves the components to separate stages, and one under V4
+   * back. The reference runs keep the rules V2, so an error of that switch cannot affect both
+   * sides.
    */
   @ParameterizedTest
-  @EnumSource(names = {"V2", "V3"})
-  void eachComponentEmitsWhatItEmitsAlone(RuleVersion finalRules) throws IOException {
+  @CsvSource({"V2, V2", "V2, V3", "V2, V4", "V3, V4"})
+  void eachComponentEmitsWhatItEmitsAlone(RuleVersion rules, RuleVersion finalRules)
+      throws IOException {
     PipelineFixture both =
-        runPipeline(finalRules, SHORT + LONG, "short.counts, long.counts", "short", "long");
+        runPipeline(rules, finalRules, SHORT + LONG, "short.counts, long.counts", "short", "long");
 
-    assertThat(both.getStage("short").components()).hasSize(finalRules == RuleVersion.V2 ? 2 : 1);
+    assertThat(both.getStage("short").components()).hasSize(finalRules == RuleVersion.V3 ? 1 : 2);
     assertThat(both.drainAndRead("short.counts"))
         .hasSize(6000)
         .isEqualTo(
-            runPipeline(RuleVersion.V2, SHORT, "short.counts", "short")
+            runPipeline(RuleVersion.V2, RuleVersion.V2, SHORT, "short.counts", "short")
                 .drainAndRead("short.counts"));
     assertThat(both.drainAndRead("long.counts"))
         .isEqualTo(
-            runPipeline(RuleVersion.V2, LONG, "long.counts", "long").drainAndRead("long.counts"));
+            runPipeline(RuleVersion.V2, RuleVersion.V2, LONG, "long.counts", "long")
+                .drainAndRead("long.counts"));
   }
 }

@@ -19,21 +19,29 @@ public final class OperatorCatalog {
   /** Starts the options of a bundle that list the fields that custom classes read. */
   public static final String READS_PREFIX = "reads.";
 
+  /** Starts the options that name the custom classes with {@link CustomFactory#hasPlainState}. */
+  public static final String PLAIN_STATE_PREFIX = "plain_state.";
+
   private final ClassLoader classLoader;
   private final Map<String, String> options;
   private final StateHistory history;
   private final boolean hasCorrectedJars;
 
+  /** By component, the corrected jars that apply to it alone. */
+  private final Map<String, ClassLoader> componentLoaders;
+
   /** Creates a catalog; {@code options} may hold the result of {@link #describeCustomReads}. */
   public OperatorCatalog(ClassLoader classLoader, Map<String, String> options) {
-    this(classLoader, options, StateHistory.NONE, false);
+    this(classLoader, options, StateHistory.NONE, false, Map.of());
   }
 
   private OperatorCatalog(
       ClassLoader classLoader,
       Map<String, String> options,
       StateHistory history,
-      boolean hasCorrectedJars) {
+      boolean hasCorrectedJars,
+      Map<String, ClassLoader> componentLoaders) {
+    this.componentLoaders = componentLoaders;
     this.hasCorrectedJars = hasCorrectedJars;
     this.history = history;
     this.classLoader = classLoader;
@@ -42,11 +50,20 @@ public final class OperatorCatalog {
 
   /** Returns a catalog that loads the custom classes from {@code jars}. */
   public OperatorCatalog withJars(List<byte[]> jars) {
-    return new OperatorCatalog(ComponentJars.createClassLoader(jars), options, history, true);
+    return new OperatorCatalog(
+        ComponentJars.createClassLoader(jars), options, history, true, Map.of());
+  }
+
+  /** Returns a catalog that loads only the class of {@code component} from {@code jars}. */
+  public OperatorCatalog withJars(String component, List<byte[]> jars) {
+    Map<String, ClassLoader> loaders = new HashMap<>(componentLoaders);
+    loaders.put(component, ComponentJars.createClassLoader(jars));
+    return new OperatorCatalog(classLoader, options, history, hasCorrectedJars, loaders);
   }
 
   public OperatorCatalog withHistory(StateHistory newHistory) {
-    return new OperatorCatalog(classLoader, options, newHistory, hasCorrectedJars);
+    return new OperatorCatalog(
+        classLoader, options, newHistory, hasCorrectedJars, componentLoaders);
   }
 
   public StateHistory getHistory() {
@@ -68,6 +85,23 @@ public final class OperatorCatalog {
     return reads;
   }
 
+  /** Configures each custom class, and returns the options that {@link #hasPlainState} reads. */
+  public Map<String, String> describeCustomStates(List<Component> components) {
+    Map<String, String> states = new HashMap<>();
+    for (Component component : components) {
+      if (component instanceof Component.Custom custom
+          && CustomFactory.load(custom, classLoader).hasPlainState()) {
+        states.put(PLAIN_STATE_PREFIX + component.getName(), "true");
+      }
+    }
+    return states;
+  }
+
+  /** Returns false if that is unknown. */
+  public boolean hasPlainState(Component component) {
+    return options.containsKey(PLAIN_STATE_PREFIX + component.getName());
+  }
+
   /** Returns the fields of {@code input} that the operator reads or copies, in schema order. */
   public static List<String> getReadFields(
       Component component, OperatorFactory factory, int input) {
@@ -79,13 +113,14 @@ public final class OperatorCatalog {
 
   /** Returns the factory of a component that runs in a stage. Loads a custom class. */
   public OperatorFactory createFactory(Component component) {
-    if (hasCorrectedJars && component instanceof Component.Custom) {
+    if ((hasCorrectedJars || componentLoaders.containsKey(component.getName()))
+        && component instanceof Component.Custom) {
       return CustomFactory.loadCorrection(
           history
               .recordVersions()
               .getDefinitions(component)
               .mapValues(Component.Custom.class::cast),
-          classLoader);
+          componentLoaders.getOrDefault(component.getName(), classLoader));
     }
     return Operators.isStateless(component)
         ? new StatelessOperatorFactory(component, history.recordVersions())

@@ -2,6 +2,7 @@ package io.sealflow.plan;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the engines of one stage compute. Outputs are indexes into the topology's outputs.
@@ -30,4 +31,19 @@ public record StagePlan(
    */
   public record EmittedStream(
       int output, List<String> storedFields, Map<String, Integer> sinkOutputs, int errorOutput) {}
+
+  /** Returns the outputs of {@code task} and of the inline components that read its streams. */
+  public List<Integer> getOutputs(Task task) {
+    Stream<Integer> streamOutputs =
+        task.outputs().stream()
+            .flatMap(output -> Stream.ofNullable(streams.get(output.stream())))
+            .flatMap(
+                stream ->
+                    Stream.concat(
+                        Stream.of(stream.output, stream.errorOutput),
+                        stream.sinkOutputs.values().stream()));
+    return Stream.concat(streamOutputs, Stream.ofNullable(errorOutputs.get(task.getName())))
+        .filter(output -> output != NO_OUTPUT)
+        .toList();
+  }
 }

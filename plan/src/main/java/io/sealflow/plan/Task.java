@@ -121,4 +121,13 @@ public record Task(
         ? List.of(input.waitTerms(), orderBy)
         : List.of(getName(), outputs, input.index());
   }
+
+  /** Returns whether it can share the slots of another such task with the same sort and gate. */
+  public boolean canShareSlots() {
+    return component instanceof Component.Custom
+        && canShareSort
+        && inputs.stream().allMatch(input -> input.handling == Handling.SORT)
+        && finishTerms.isEmpty()
+        && freeTerms.isEmpty();
+  }
 }

@@ -90,9 +90,12 @@ public final class Bundles {
       }
     }
     Map<String, String> allOptions = new TreeMap<>(options);
-    allOptions.putAll(
-        new OperatorCatalog(classLoader, Map.of())
-            .describeCustomReads(analysis.pipeline().components()));
+    OperatorCatalog catalog = new OperatorCatalog(classLoader, Map.of());
+    allOptions.putAll(catalog.describeCustomReads(analysis.pipeline().components()));
+    allOptions.keySet().removeIf(name -> name.startsWith(OperatorCatalog.PLAIN_STATE_PREFIX));
+    if (files.rules().isAtLeast(RuleVersion.V4)) {
+      allOptions.putAll(catalog.describeCustomStates(analysis.pipeline().components()));
+    }
     return addPlan(
         new Bundle(
             files.text(), files.addZones(analysis.pipeline().zones()).tables(), jars, allOptions),

@@ -4,7 +4,6 @@ import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
 import io.sealflow.worker.ShardState.Loading;
@@ -60,6 +59,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final StateTransfer transfer;
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
+  private final ComponentIsolation isolation;
+  private final AppliedCutsWriter appliedCuts;
   private final VoteRecovery.Origin origin;
   private ShardState state = new Loading();
   private ShardProgram program;
@@ -70,7 +71,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   /** The cause of the latest stop; valid only in the state {@link Stopped}. */
   private @Nullable Throwable stopCause;
 
-  private long storedCutOffset;
   private boolean isClosed;
 
   ShardHost(
@@ -98,6 +98,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             store,
             resources.settings().callbackTimeout(),
             resources.arrivalLogs().getElections()::openWriter);
+    List<String> components = pipeline.getIsolatedComponents(context.id().stage());
+    isolation = new ComponentIsolation(context, resources, store, poisonRecords, components);
+    appliedCuts = new AppliedCutsWriter(context, store, resources.dependencies());
     report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }
@@ -154,6 +157,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   void close() {
     isClosed = true;
     closeReplica();
+    isolation.close();
     poisonRecords.close();
   }
 
@@ -187,7 +191,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     transfer.onTick(isDiskShort || !resources.hasSpillSpace().getAsBoolean());
     task.setBackground(!transfer.isNeededForQuorum());
     advancePoisonHandling();
-    if (canRetrySpill()) {
+    if (isolation.onTick()) {
+      start();
+    } else if (canRetrySpill()) {
       LOGGER.info("{} restarts, because its disk has space", context.getDescription());
       start();
     }
@@ -229,7 +235,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         && (poisonRecords.getProbe() != null || transfer.isOvertaken(report.getFrontier()))) {
       startDownload("its peers have processed the record that stopped it");
     } else if ((isProbing || poisonRecords.isFencing())
-        && ResumeOffsets.isExpired(context, getStartFrontier(), getStartPositions())) {
+        && ResumeOffsets.isExpired(
+            context, store.getStartFrontier(context), store.getStartPositions(context))) {
       startDownload("it has fallen behind the retained input");
     }
   }
@@ -255,6 +262,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
     stopReplica("output " + output + " is not deterministic: " + detail, null, false);
+    context.node().loop().execute(store.guardCallback(() -> isolation.onDiverged(program, log)));
   }
 
   @Override
@@ -268,6 +276,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   @Override
   public void onDownloaded(Manifest manifest) {
     closeReplica();
+    isolation.clear();
     transfer.releaseFiles();
     poisonRecords.clearFailures();
     if (!context.getStage().mode().hasWrittenOutputs()) {
@@ -326,26 +335,14 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       checkpointTask.schedule();
     }
     if (hasWorked && context.getStage().mode().isOrdered()) {
-      storeAppliedCuts(replica);
+      appliedCuts.storeAppliedCuts(replica);
     }
     replica.endOutputUnit();
+    isolation.tryRejoin(replica, program);
     running.limit().passSkipPoint();
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;
-  }
-
-  /** A replay must not lower the stored offset while output of later cuts is in the journal. */
-  private void storeAppliedCuts(ShardReplica replica) {
-    if (context.getStage().mode().readsCuts()) {
-      long cutOffset = replica.getFrontier().cutOffset() + (replica.isAtBoundary() ? 0 : 1);
-      resources.dependencies().recordAppliedCuts(context.getCutGroup().getLog(0), cutOffset);
-    }
-    LogDependency cuts = resources.dependencies().findCuts(context);
-    if (cuts != null && cuts.endOffset() > storedCutOffset && !replica.isRecomputing()) {
-      storedCutOffset = cuts.endOffset();
-      store.writeAppliedCuts(cuts);
-    }
   }
 
   private boolean maintainState() {
@@ -366,8 +363,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
     program = selected == null ? program : selected;
-    Frontier frontier = getStartFrontier();
-    List<OutputPosition> positions = getStartPositions();
+    Frontier frontier = store.getStartFrontier(context);
+    List<OutputPosition> positions = store.getStartPositions(context);
     report.setCommittedOffsets(positions.stream().mapToLong(OutputPosition::offset).toArray());
     if (hasVoidOutput) {
       startDownload("it may have processed the poison record of a later decision");
@@ -384,6 +381,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void restoreState() {
+    isolation.prepareRun(program);
     Manifest manifest = store.getManifest();
     if (manifest == null) {
       startWithoutCheckpoint();
@@ -399,16 +397,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
                   () -> createReplica(manifest.frontier(), manifest.outputs())));
     }
     onReady();
-  }
-
-  private Frontier getStartFrontier() {
-    Manifest manifest = store.getManifest();
-    return manifest == null ? context.getInitialFrontier() : manifest.frontier();
-  }
-
-  private List<OutputPosition> getStartPositions() {
-    Manifest manifest = store.getManifest();
-    return manifest == null ? context.getInitialPositions() : manifest.outputs();
   }
 
   private void startWithoutCheckpoint() {
@@ -446,7 +434,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
         frontier,
         positions,
         probe == null ? null : probe.getComparedEnds(positions),
-        poisonRecords.createPolicy(program, () -> Objects.requireNonNull(state.replica())));
+        poisonRecords.createPolicy(program, () -> Objects.requireNonNull(state.replica())),
+        isolation);
   }
 
   private void stopOrRestart(boolean isAtPoisonRecord) {
@@ -497,7 +486,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             program,
             poisonRecords.getBoundary(),
             poisonRecords.getSkipPoints(),
-            poisonRecords::hasKnownVotes);
+            () -> poisonRecords.hasKnownVotes() && !isolation.isActive());
     state = new Running(replica, checkpointer, limit, null);
   }
 
@@ -506,6 +495,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
    */
   private void startDownload(String reason) {
     closeReplica();
+    isolation.clear();
     state = new Downloading(transfer.startDownload(reason));
   }
 

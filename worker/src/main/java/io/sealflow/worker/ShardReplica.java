@@ -24,11 +24,8 @@ import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.arrival.UnmatchedLogRows;
 import io.sealflow.worker.computed.SpilledEntries;
 import io.sealflow.worker.handover.ReshardingParticipant;
-import io.sealflow.worker.input.CutDriver;
-import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.input.StepRunner;
-import io.sealflow.worker.input.UnorderedDriver;
 import io.sealflow.worker.poison.ReplicaRun;
 import io.sealflow.worker.poison.ShardProgram;
 import io.sealflow.worker.sequencer.CycleCreditSender;
@@ -102,7 +99,8 @@ final class ShardReplica
       Frontier start,
       List<OutputPosition> outputPositions,
       @Nullable List<OutputPosition> comparedEnds,
-      CallbackPolicy callbackPolicy) {
+      CallbackPolicy callbackPolicy,
+      ReplacedLogs replacedLogs) {
     this.context = context;
     memoryBudget = resources.memory().budget();
 
@@ -126,10 +124,13 @@ final class ShardReplica
             resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     Stage.Mode mode = context.getStage().mode();
-    driver = createDriver(resources, start);
+    driver = resources.createDriver(context, engine, steps, start, this::getEmittedRowCount);
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
-      if (comparedEnds != null) {
+      OutputLog replaced = replacedLogs.openLog(outputs.size(), position, directory);
+      if (replaced != null) {
+        outputs.add(replaced);
+      } else if (comparedEnds != null) {
         outputs.add(openReadOnlyLog(log, position, comparedEnds.get(outputs.size())));
       } else if (mode.hasWrittenOutputs()) {
         outputs.add(openArrivalLog(log, position));
@@ -146,27 +147,6 @@ final class ShardReplica
     }
     cycleCredits = new CycleCreditSender(context, driver, outputs);
     buffers = resources.reserveBuffers(context);
-  }
-
-  private InputDriver createDriver(WorkerResources resources, Frontier start) {
-    int windowBytes = resources.settings().getFeedWindowBytes(context);
-    return switch (context.getStage().mode()) {
-      case ARRIVAL, SEAL ->
-          new UnorderedDriver(
-              context,
-              engine,
-              steps,
-              start,
-              windowBytes,
-              memoryBudget,
-              resources.hasSpillSpace(),
-              this::getEmittedRowCount);
-      case ORDER ->
-          new CutDriver(
-              context, engine, steps, start, windowBytes, resources.settings().orderBufferBytes());
-      case INHERITED_ORDER -> new InheritedOrderDriver(context, engine, steps, start, windowBytes);
-      case TABLE -> resources.createTableDriver(engine, steps, start, windowBytes);
-    };
   }
 
   private UnmatchedLogRows createUnmatchedRows(LogId log) {

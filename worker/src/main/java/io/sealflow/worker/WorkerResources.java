@@ -11,14 +11,18 @@ import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
+import io.sealflow.worker.input.CutDriver;
+import io.sealflow.worker.input.InheritedOrderDriver;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.input.StepRunner;
+import io.sealflow.worker.input.UnorderedDriver;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * What the shard replicas of one node share.
@@ -58,9 +62,29 @@ record WorkerResources(
         : pipeline.createEngine(shard.id().stage(), shard.getKeyRange().shard(), context);
   }
 
-  /** {@code engine} is what {@link #createEngine} has returned for a shard of a table. */
-  InputDriver createTableDriver(
-      StageEngine engine, StepRunner steps, Frontier start, int windowBytes) {
-    return ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace);
+  /** {@code engine} is what {@link #createEngine} has returned for {@code shard}. */
+  InputDriver createDriver(
+      ShardContext shard,
+      StageEngine engine,
+      StepRunner steps,
+      Frontier start,
+      LongSupplier emittedRowCount) {
+    int windowBytes = settings.getFeedWindowBytes(shard);
+    return switch (shard.getStage().mode()) {
+      case ARRIVAL, SEAL ->
+          new UnorderedDriver(
+              shard,
+              engine,
+              steps,
+              start,
+              windowBytes,
+              memory.budget(),
+              hasSpillSpace,
+              emittedRowCount);
+      case ORDER ->
+          new CutDriver(shard, engine, steps, start, windowBytes, settings.orderBufferBytes());
+      case INHERITED_ORDER -> new InheritedOrderDriver(shard, engine, steps, start, windowBytes);
+      case TABLE -> ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace);
+    };
   }
 }

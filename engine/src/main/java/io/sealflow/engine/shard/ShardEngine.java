@@ -210,11 +210,7 @@ public final class ShardEngine implements StageEngine {
       for (Shuffle.Port port : shuffle.getPorts()) {
         Task task = plan.tasks().get(port.task());
         Task.Input input = task.inputs().get(port.input());
-        if (task.component() instanceof Component.Custom
-            && task.canShareSort()
-            && input.handling() == Task.Handling.SORT
-            && task.finishTerms().isEmpty()
-            && task.freeTerms().isEmpty()) {
+        if (task.canShareSlots()) {
           Object key =
               List.of(
                   shuffle,

@@ -85,6 +85,16 @@ final class VersionedPipeline implements CompiledPipeline {
   }
 
   @Override
+  public CompiledPipeline withJars(String component, List<byte[]> jars) {
+    return new VersionedPipeline(planned.withJars(component, jars), versions);
+  }
+
+  @Override
+  public List<String> getIsolatedComponents(int stage) {
+    return planned.getIsolatedComponents(stage - version.stages().start());
+  }
+
+  @Override
   public StageEngine createEngine(int stage, int shard, StageEngine.Context context) {
     StageEngine.Emitter emitter =
         (output, batch) -> context.emitter().emit(version.outputs().start() + output, batch);

@@ -82,7 +82,7 @@ final class CallbackGuard implements GuardedCode {
           .getWriters()
           .forEach(input -> hasUnorderedWrites[signature.inputs().indexOf(input)] = true);
     }
-    isDryRun = policy.filter().isDryRun();
+    isDryRun = policy.filter().isDryRun(signature.name());
     listedHashes =
         policy.filter().getListedRecords().stream()
             .filter(record -> record.component().equals(signature.name()))

@@ -155,6 +155,12 @@ public final class CustomFactory implements OperatorFactory {
     return new DeclaredState(binding.slotNames, binding.hasTimers(), binding.getTimeToLiveMillis());
   }
 
+  /** Returns whether the state can be stored and restored without running code of the class. */
+  public boolean hasPlainState() {
+    ComponentBinding binding = configureInstance(OperatorOptions.DEFAULT);
+    return !binding.layout.hasUserCodec() && binding.collections.isEmpty();
+  }
+
   @Override
   public CustomFactory withCallbackPolicy(CallbackPolicy newPolicy) {
     return new CustomFactory(this, newPolicy, scratchStore);

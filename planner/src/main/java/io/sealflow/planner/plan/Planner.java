@@ -134,7 +134,9 @@ public final class Planner {
     for (int source = 0; source < sources.size(); source++) {
       logGroups.put(sources.get(source).name(), new LogGroup(LogGroup.Kind.SOURCE, source));
     }
-    new StageGrouper(graph, options, demand).groupTasks(tasks, shardCounts).forEach(this::addStage);
+    new StageGrouper(graph, catalog, options, demand)
+        .groupTasks(tasks, shardCounts)
+        .forEach(this::addStage);
     sources.forEach(source -> addSourceStage(source.name()));
     getOrderedTables().forEach(table -> addOrderStage(table.sink()));
     analysis.tables().forEach(table -> addTableStage(table.sink()));

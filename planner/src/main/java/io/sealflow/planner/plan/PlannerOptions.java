@@ -65,6 +65,7 @@ public record PlannerOptions(
             name.substring(STAGE_SHARDS_PREFIX.length()), parseShardCount(options, name));
       } else if (!NAMES.contains(name)
           && !name.equals(StoredPlans.MILLISECOND_NAMES)
+          && !name.startsWith(OperatorCatalog.PLAIN_STATE_PREFIX)
           && !name.startsWith(OperatorCatalog.READS_PREFIX)) {
         throw new IllegalArgumentException(
             "unknown planner option '" + name + "'; the options are " + NAMES);

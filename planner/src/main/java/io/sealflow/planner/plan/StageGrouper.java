@@ -6,6 +6,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Release;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Signature;
+import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * none waits for anything that it would not wait for alone. A stage applies one step at a time, so
  * tasks that are released by prefix stay apart from those that close whole windows, unless they
  * share a sort. From the rules V3 on, a custom component does not fuse, because its poison record
- * stops the whole shard.
+ * stops the whole shard. From V4 on, those that share their slots do, since a worker can run them
+ * apart (journal/fused-components.md).
  */
 final class StageGrouper {
   /**
@@ -41,17 +43,23 @@ final class StageGrouper {
   /** The key of a stage whose output must not wait for the close of a window. */
   private record PrefixKey(FusionKey key) {}
 
+  /** The key of custom components with one sort and one gate, whose partitions never close. */
+  private record SlotKey(FusionKey key, Object sort, List<String> gate) {}
+
   /** The key of the tasks with one requested shard count, or with none if that is 0. */
   private record ShardCountKey(Object key, int shardCount) {}
 
   private final AnalyzedGraph graph;
+  private final OperatorCatalog catalog;
   private final PlannerOptions options;
   private final StepDemand demand;
   private final Map<String, Task> producers = new HashMap<>();
   private final Map<Task, Task> orderSources = new HashMap<>();
   private final Map<Task, Integer> levels = new HashMap<>();
 
-  StageGrouper(AnalyzedGraph graph, PlannerOptions options, StepDemand demand) {
+  StageGrouper(
+      AnalyzedGraph graph, OperatorCatalog catalog, PlannerOptions options, StepDemand demand) {
+    this.catalog = catalog;
     this.graph = graph;
     this.options = options;
     this.demand = demand;
@@ -174,7 +182,8 @@ final class StageGrouper {
             .map(other -> requested.get(other.getName()))
             .distinct()
             .count();
-    return distinctCount > 1 && (key instanceof FusionKey || key instanceof PrefixKey)
+    return distinctCount > 1
+            && (key instanceof FusionKey || key instanceof PrefixKey || key instanceof SlotKey)
         ? new ShardCountKey(key, requested.getOrDefault(task.getName(), 0))
         : key;
   }
@@ -203,18 +212,33 @@ final class StageGrouper {
       return getLevel(task);
     }
     Mode mode = getMode(task);
+    boolean needsIsolation =
+        task.component() instanceof Component.Custom
+            && graph.getPipeline().rules().isAtLeast(RuleVersion.V3);
     if (task.inputs().size() > 1
-        || (task.component() instanceof Component.Custom
-            && graph.getPipeline().rules().isAtLeast(RuleVersion.V3))
+        || (needsIsolation && !canIsolate(task, mode))
         || graph.getAnalysis(task).isStateless()
         || (mode != Mode.SEAL && mode != Mode.ARRIVAL)) {
       return task;
     }
     Task.Input input = task.inputs().getFirst();
-    return new FusionKey(
-        graph.getAnalysis(task).coordination(),
-        graph.getStreams().getFilterAncestors(input.stream()).getLast(),
-        new HashSet<>(getShardFields(graph, task, input)));
+    FusionKey key =
+        new FusionKey(
+            graph.getAnalysis(task).coordination(),
+            graph.getStreams().getFilterAncestors(input.stream()).getLast(),
+            new HashSet<>(getShardFields(graph, task, input)));
+    return needsIsolation
+        ? new SlotKey(
+            key, task.getSortIdentity(input), task.component().signature().getEffectiveGate())
+        : key;
+  }
+
+  /** Custom code then runs only in callbacks, and all replicas call those in one order. */
+  private boolean canIsolate(Task task, Mode mode) {
+    return graph.getPipeline().rules().isAtLeast(RuleVersion.V4)
+        && mode == Mode.SEAL
+        && task.canShareSlots()
+        && catalog.hasPlainState(task.component());
   }
 
   /** A stage cannot await its own step markers, so one global stage is split at each such input. */

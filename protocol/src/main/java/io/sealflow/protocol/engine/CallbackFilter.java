@@ -33,8 +33,11 @@ public interface CallbackFilter {
     return List.of();
   }
 
-  /** Returns whether no callback runs at all, so that {@link #selectAction} only observes them. */
-  default boolean isDryRun() {
+  /**
+   * Returns whether no callback of {@code component} runs at all, so that {@link #selectAction}
+   * only observes them.
+   */
+  default boolean isDryRun(String component) {
     return false;
   }
 

@@ -51,6 +51,19 @@ public interface CompiledPipeline {
     throw new UnsupportedOperationException("this pipeline cannot be resharded");
   }
 
+  /** As {@link #withJars(List)}, but only for {@code component}. */
+  default CompiledPipeline withJars(String component, List<byte[]> jars) {
+    return withJars(jars);
+  }
+
+  /**
+   * Returns the component of each output of {@code stage}, in their order, if the stage has several
+   * custom components that can run without each other. Otherwise returns an empty list.
+   */
+  default List<String> getIsolatedComponents(int stage) {
+    return List.of();
+  }
+
   /** Returns whether {@code component} runs a class of the jars. */
   default boolean isCustom(String component) {
     return false;

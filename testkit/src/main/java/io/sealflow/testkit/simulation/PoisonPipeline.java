@@ -32,6 +32,7 @@ final class PoisonPipeline {
         STYLE_values: {type: map, input: STYLE.out, select: {value: value}}
       """;
 
+  /** {@code timed} and {@code sorted} share a stage. */
   private static final Map<String, String> DEFINITIONS =
       new TreeMap<>(
           Map.of(
@@ -59,6 +60,13 @@ final class PoisonPipeline {
                 - {from: queries, to: out, label: OR, gate: [key, period]}
               """,
               "timed",
+              """
+              inputs: {events: unique}
+              order_by: [event_time, token]
+              release: prefix
+              paths: [{from: events, to: out, label: OW, gate: [key]}]
+              """,
+              "sorted",
               """
               inputs: {events: unique}
               order_by: [event_time, token]

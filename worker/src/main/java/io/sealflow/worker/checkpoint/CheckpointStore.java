@@ -10,6 +10,9 @@ import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.store.RunFileName;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
+import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputPosition;
+import io.sealflow.worker.shard.ShardContext;
 import java.io.DataInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -93,6 +96,15 @@ public final class CheckpointStore {
   /** Returns the current checkpoint, or null if there is none. */
   public @Nullable Manifest getManifest() {
     return manifest;
+  }
+
+  /** Returns the input from which a run of {@code shard} continues. */
+  public Frontier getStartFrontier(ShardContext shard) {
+    return manifest == null ? shard.getInitialFrontier() : manifest.frontier();
+  }
+
+  public List<OutputPosition> getStartPositions(ShardContext shard) {
+    return manifest == null ? shard.getInitialPositions() : manifest.outputs();
   }
 
   long getUsableBytes() {

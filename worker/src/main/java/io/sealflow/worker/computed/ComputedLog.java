@@ -215,7 +215,7 @@ final class ComputedLog implements OutputLog {
   @Override
   public void close() {
     stop();
-    owner.removeLog(log);
+    owner.removeLog(log, this);
   }
 
   Set<Integer> getPeerNodes() {
@@ -319,16 +319,24 @@ final class ComputedLog implements OutputLog {
     return hasPeerOffset && committedOffset >= storedOffsetAtStart;
   }
 
+  static OutputPosition computeNextPosition(OutputPosition position, LogEntry entry) {
+    long entryHash =
+        entry instanceof LogEntry.StepComplete marker
+            ? -marker.step()
+            : Hashes.hashBytes(((LogEntry.Rows) entry).batch());
+    return new OutputPosition(
+        position.offset() + 1,
+        Hashes.combine(position.hash(), entryHash),
+        position.getRecordEndOrDefault().addEntry(position.offset(), entry));
+  }
+
   private void appendEntry(LogEntry entry) {
     if (isStopped) {
       return;
     }
     long offset = end.offset();
-    long entryHash =
-        entry instanceof LogEntry.StepComplete marker
-            ? -marker.step()
-            : Hashes.hashBytes(((LogEntry.Rows) entry).batch());
-    long hash = Hashes.combine(end.hash(), entryHash);
+    OutputPosition next = computeNextPosition(end, entry);
+    long hash = next.hash();
     if (journal.getTag(log, offset, hash) != hash) {
       // The stored entry may have been delivered, so it is never replaced.
       owner.recordMismatch();
@@ -336,7 +344,7 @@ final class ComputedLog implements OutputLog {
       return;
     }
     journal.append(log, offset, hash, entry);
-    end = new OutputPosition(offset + 1, hash, end.getRecordEndOrDefault().addEntry(offset, entry));
+    end = next;
     unsyncedBytes += EntrySizes.estimateBytes(entry);
     owner.requestSync(this);
     votesByPeer.forEach(

@@ -63,6 +63,12 @@ public final class ComputedLogs implements CommittedLogs {
     return opened;
   }
 
+  /** Opens a log that another run on this node writes. */
+  public FollowingLog followLog(
+      ShardContext context, LogId log, OutputPosition start, SpilledEntries spilled) {
+    return new FollowingLog(this, context, journal, log, start, spilled);
+  }
+
   /**
    * Opens a log that is known to end at {@code end}. Its local entries are committed below {@code
    * committedOffset}; what is missing is fetched from peers.
@@ -133,8 +139,14 @@ public final class ComputedLogs implements CommittedLogs {
     commitListener.accept(log);
   }
 
-  void removeLog(LogId log) {
-    unsyncedLogs.remove(logs.remove(log));
+  /** A later run may have opened the log again. */
+  void removeLog(LogId log, ComputedLog closed) {
+    logs.remove(log, closed);
+    unsyncedLogs.remove(closed);
+  }
+
+  @Nullable ComputedLog findLog(LogId log) {
+    return logs.get(log);
   }
 
   void recordMismatch() {

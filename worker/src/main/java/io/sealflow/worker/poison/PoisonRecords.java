@@ -12,7 +12,6 @@ import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalMessages;
 import io.sealflow.worker.checkpoint.CheckpointStore;
-import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -20,8 +19,11 @@ import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,9 @@ public final class PoisonRecords {
   private Skips skips;
   private boolean hasCountedWrites;
   private boolean isVerificationDue;
+
+  /** See {@link io.sealflow.protocol.engine.CompiledPipeline#getIsolatedComponents}. */
+  private List<String> outputComponents = List.of();
 
   // The present run.
   private @Nullable OutputFence fence;
@@ -193,7 +198,7 @@ public final class PoisonRecords {
   private void updateRecovery(ReplicaRun run) {
     // The entries of a run that counts are not stored.
     if (recovery != null && !(probe instanceof WriteCount)) {
-      recovery.updateState(run, file.getContents().recoveredIncarnation());
+      recovery.updateState(run, file.getContents().recoveredIncarnation(), getFailedComponent());
     }
     storeRecovery();
   }
@@ -214,6 +219,7 @@ public final class PoisonRecords {
    */
   public CallbackPolicy createPolicy(ShardProgram program, Supplier<ReplicaRun> run) {
     switchPoint = program.switchPoint();
+    outputComponents = program.pipeline().getIsolatedComponents(context.id().stage());
     filter =
         new RunFilter(
             context,
@@ -227,9 +233,39 @@ public final class PoisonRecords {
         probe instanceof WriteCount count ? count : filter,
         exception -> {
           storeFailure(exception, run.get());
-          throw new IllegalStateException(
-              exception.getMessage() + ". After a restart, only its shard is stopped", exception);
+          throw createExitCause(exception);
         });
+  }
+
+  /**
+   * Returns the policy of a run without {@code omittedComponents}.
+   *
+   * @param onUninterruptible gets the component of a callback that ends the node
+   */
+  public CallbackPolicy createPartialPolicy(
+      Set<String> omittedComponents,
+      Supplier<Frontier> completedFrontier,
+      Consumer<String> onUninterruptible) {
+    return new CallbackPolicy(
+        timeout,
+        new PartialFilter(omittedComponents, skips, completedFrontier),
+        exception -> {
+          onUninterruptible.accept(exception.getRecord().component());
+          throw createExitCause(exception);
+        });
+  }
+
+  private static IllegalStateException createExitCause(PoisonRecordException exception) {
+    return new IllegalStateException(
+        exception.getMessage() + ". After a restart, only its shard is stopped", exception);
+  }
+
+  /** Components that have run without {@code component} have later entries, which do not count. */
+  private boolean isRecomputing(ReplicaRun run, String component) {
+    return IntStream.range(0, run.getOutputs().size())
+        .filter(
+            index -> outputComponents.isEmpty() || outputComponents.get(index).equals(component))
+        .anyMatch(index -> run.getOutputs().get(index).isRecomputing());
   }
 
   /** Returns whether the replica has reached its stop. Otherwise another run must follow. */
@@ -294,7 +330,10 @@ public final class PoisonRecords {
               decisions.size(),
               run.getCompletedFrontier().toInputPoint(),
               run.getStartedFrontier().toInputPoint(),
-              !run.isRecomputing()));
+              !isRecomputing(run, callback.record().component())));
+      if (recovery != null && !outputComponents.isEmpty()) {
+        recovery.onFailure(callback.record().component());
+      }
       storeRecovery();
     }
   }
@@ -334,7 +373,7 @@ public final class PoisonRecords {
       return null;
     }
     boolean isSkippable =
-        !run.isRecomputing()
+        !isRecomputing(run, failure.record().component())
             || (failure.isFirstAttempt() && failure.kind() != Callback.Kind.RECORD);
     // A fold that fails on the way to a switch point had collected several poison records, and
     // only the checkpoint is known to precede them all.
@@ -344,7 +383,7 @@ public final class PoisonRecords {
             && !context.getStage().mode().isOrdered();
     return new Stop(
         failure,
-        isCollected ? getCheckpointedFrontier().toInputPoint() : failure.completed(),
+        isCollected ? store.getStartFrontier(context).toInputPoint() : failure.completed(),
         isSkippable ? selectSkipMode(failure, failure.isInStep()) : SkipMode.FORBIDDEN);
   }
 
@@ -367,6 +406,12 @@ public final class PoisonRecords {
     }
     return context.toFrontier(
         committed == null ? failure.completed() : failure.completed().merge(committed.frontier()));
+  }
+
+  /** Returns null if no failure is stored. */
+  public @Nullable String getFailedComponent() {
+    Failure failure = getFailure();
+    return failure == null ? null : failure.record().component();
   }
 
   public boolean hasFailedCallback() {
@@ -412,7 +457,7 @@ public final class PoisonRecords {
         : new PoisonStop(
             decisions.getLast().record(),
             decisions.size(),
-            getCheckpointedFrontier().toInputPoint(),
+            store.getStartFrontier(context).toInputPoint(),
             SkipMode.FORBIDDEN);
   }
 
@@ -448,10 +493,5 @@ public final class PoisonRecords {
 
   private Failure.Limits getLimits() {
     return new Failure.Limits(timeout.toMillis(), Runtime.getRuntime().maxMemory());
-  }
-
-  private Frontier getCheckpointedFrontier() {
-    Manifest stored = store.getManifest();
-    return stored == null ? context.getInitialFrontier() : stored.frontier();
   }
 }

@@ -1,6 +1,7 @@
 package io.sealflow.worker.poison;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PoisonDecisions.Correction;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
@@ -92,12 +93,19 @@ public record ShardProgram(
 
   private static CompiledPipeline selectPipeline(
       ShardContext context, CompiledPipeline deployed, List<Decision> decisions) {
-    for (Decision decision : decisions.reversed()) {
-      Correction correction = decision.correction();
+    boolean isIsolated = !deployed.getIsolatedComponents(context.id().stage()).isEmpty();
+    for (int index = decisions.size() - 1; index >= 0; index--) {
+      Correction correction = decisions.get(index).correction();
       if (correction != null) {
         Deployment bundle =
             new Deployment(context.topology(), correction.fingerprint(), correction.chunkCount());
-        return deployed.withJars(context.metadata().decodeBundle(bundle).jars());
+        List<byte[]> jars = context.metadata().decodeBundle(bundle).jars();
+        PoisonRecord record = decisions.get(index).record();
+        // The other components have run beyond the switch point, with the jars that they had.
+        return isIsolated && record.isCallback()
+            ? selectPipeline(context, deployed, decisions.subList(0, index))
+                .withJars(record.component(), jars)
+            : deployed.withJars(jars);
       }
     }
     return deployed;

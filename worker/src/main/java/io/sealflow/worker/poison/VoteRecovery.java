@@ -49,6 +49,9 @@ public final class VoteRecovery {
   /** The previous process's state, until the metadata tells whether the disk is current. */
   private @Nullable Contents uncheckedContents;
 
+  /** The component whose stored failure is all that the recovery rests on, or null. */
+  private @Nullable String stoppedComponent;
+
   private EventLoop.@Nullable Timer endQuery;
 
   /** Tests whether a frontier includes the input at the start; null while that is unknown. */
@@ -83,9 +86,9 @@ public final class VoteRecovery {
    * Checks the conditions.
    *
    * @param stoppedIncarnation a start that had recovered, and has voted for nothing beyond the
-   *     stored failure; 0 if there is none
+   *     stored failure of {@code failedComponent}; 0 if there is none
    */
-  void updateState(ReplicaRun run, long stoppedIncarnation) {
+  void updateState(ReplicaRun run, long stoppedIncarnation, @Nullable String failedComponent) {
     checkDisk();
     NodeRecord node = findRegistration();
     // Metadata that names this process includes each step that an earlier one has applied.
@@ -95,8 +98,11 @@ public final class VoteRecovery {
     if (includesStartInput == null && endQuery == null) {
       findStartInput();
     }
+    boolean wasStopped =
+        stoppedIncarnation != 0 && stoppedIncarnation == node.previousIncarnation();
+    stoppedComponent = wasStopped ? failedComponent : null;
     boolean isRecovered =
-        (stoppedIncarnation != 0 && stoppedIncarnation == node.previousIncarnation())
+        wasStopped
             || (includesStartInput != null && includesStartInput.test(run.getCompletedFrontier()))
             || run.getOutputs().stream()
                 .allMatch(log -> log.getPosition().offset() >= log.getPeerStoredOffset());
@@ -106,10 +112,19 @@ public final class VoteRecovery {
     }
   }
 
+  /** In a fused shard, the previous start has gone on voting for the other components. */
+  void onFailure(String component) {
+    if (stoppedComponent != null && !stoppedComponent.equals(component)) {
+      stoppedComponent = null;
+      setHistory(VoteHistory.UNVERIFIED);
+    }
+  }
+
   void restart() {
     close();
     endQuery = null;
     includesStartInput = null;
+    stoppedComponent = null;
     setHistory(VoteHistory.LOST);
   }
 

@@ -54,7 +54,7 @@ final class WriteCount implements Probe, CallbackFilter {
   }
 
   @Override
-  public boolean isDryRun() {
+  public boolean isDryRun(String component) {
     return true;
   }
 }

@@ -61,6 +61,10 @@ public record ShardContext(
     void onDiverged(LogId log, String detail);
   }
 
+  public ShardContext withListener(Listener newListener) {
+    return new ShardContext(node, metadata, feeds, topology, id, newListener);
+  }
+
   public Stage getStage() {
     return topology.stages().get(id.stage());
   }
