@@ -17,12 +17,16 @@ final class ReplicaPreference {
   /** About twice the time that a replica needs for a key that is in its page cache. */
   private static final long HEDGE_NANOS_PER_KEY = 1000;
 
-  /** Each reply moves the estimate of the median by this fraction of it. */
+  /** Sampling each reply would let one stall of a few milliseconds raise the estimate. */
+  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** Each sample moves the estimate of the median by this fraction of it. */
   private static final int MEDIAN_STEP_DIVISOR = 32;
 
   private final int rotation;
   private final Map<Integer, Integer> firstNodesByShard = new HashMap<>();
   private long medianNanos = MIN_HEDGE_NANOS;
+  private long nextSampleNanos = Long.MIN_VALUE;
 
   /** {@code rotation} is random, so that clients start at different replicas. */
   ReplicaPreference(int rotation) {
@@ -48,7 +52,11 @@ final class ReplicaPreference {
     firstNodesByShard.put(shard, node);
   }
 
-  void recordLatency(long nanos) {
-    medianNanos += Long.signum(nanos - medianNanos) * (1 + medianNanos / MEDIAN_STEP_DIVISOR);
+  void recordLatency(long sentNanos, long nowNanos) {
+    if (sentNanos >= nextSampleNanos) {
+      nextSampleNanos = sentNanos + SAMPLE_PERIOD_NANOS;
+      medianNanos +=
+          Long.signum(nowNanos - sentNanos - medianNanos) * (1 + medianNanos / MEDIAN_STEP_DIVISOR);
+    }
   }
 }

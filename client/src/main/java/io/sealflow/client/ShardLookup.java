@@ -142,7 +142,7 @@ final class ShardLookup {
         && terms.requirement().completeBefore() == LookupMessages.NOT_COMPLETE) {
       session
           .getPreference()
-          .recordLatency(client.getLoop().getMonotonicNanos() - attempt.sentNanos);
+          .recordLatency(attempt.sentNanos, client.getLoop().getMonotonicNanos());
     }
     AnswerPosition answerPosition = session.recordPosition(reply.position().mergeWith(required));
     long[] times = reply.completeBefore();
