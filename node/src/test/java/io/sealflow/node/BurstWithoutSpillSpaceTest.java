@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
@@ -37,7 +38,7 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
       sinks: [totals]
       """;
 
-  /** The only standby takes the sides of the burst in the opposite order of the writer. */
+  /** The only standby takes the sides of the burst in the opposite order, and never learns the writer's. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void standbyWaitsForDiskSpaceInsteadOfHoldingTheBurst(boolean hasStandbySpillSpace) {
@@ -56,7 +57,7 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
                 rowCountsByStream.merge(
                     rows.streamId(), rows.hashes().length / Long.BYTES, Integer::sum);
               }
-              return true;
+              return !(message instanceof OrderReply);
             });
     simulation.runFor(Duration.ofSeconds(3));
 
@@ -69,6 +70,27 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
     assertThat(getAlarms()).anyMatch(alarm -> alarm.contains("waits for disk space: a burst"));
 
     enlargeDisksAndAssertTotal(producers);
+  }
+
+  /** A standby that has already read in another order starts again from its checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyRepeatsTheWritersOrderOnFullDisks(boolean startsInOtherOrder) {
+    List<Producer> producers = startCluster(288 << 20);
+    List<SimulatedNode> workers = getWorkers();
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(400 << 20));
+    simulation.runFor(Duration.ofSeconds(3));
+    workers.subList(1, 3).forEach(SimulatedNode::crash);
+    producers.forEach(this::sendRows);
+
+    simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(startsInOtherOrder && message instanceof OrderReply));
+    workers.getLast().restart();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    assertTotal(producers);
   }
 
   @Test
@@ -88,6 +110,10 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
 
   private void enlargeDisksAndAssertTotal(List<Producer> producers) {
     getWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(4L << 30));
+    assertTotal(producers);
+  }
+
+  private void assertTotal(List<Producer> producers) {
     producers.forEach(each -> await(each.seal(Long.MAX_VALUE)));
     simulation.runFor(Duration.ofSeconds(30));
     long idSum = ROW_COUNT * (ROW_COUNT + 1) / 2;

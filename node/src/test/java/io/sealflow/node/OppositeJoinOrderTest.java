@@ -1,5 +1,7 @@
 package io.sealflow.node;
 
+import io.sealflow.simulator.SimulatedNetwork;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -40,6 +42,7 @@ class OppositeJoinOrderTest {
   private static final int ROW_COUNT = 400;
   private static final int PAIR_COUNT = ROW_COUNT * ROW_COUNT;
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration ORDER_TIMEOUT = Duration.ofMillis(520);
   private static final List<String> SOURCES = List.of("payments", "rules");
   private static final String PIPELINE =
       """
@@ -118,7 +121,7 @@ class OppositeJoinOrderTest {
   void standbyAtTheLimitContinuesWithoutAPeersCheckpoint() {
     for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
       startCluster(sources);
-      simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ManifestRequest));
+      setFilterWithoutOrder((_, _, message) -> !(message instanceof ManifestRequest));
       sendRows(producers.getFirst());
       simulation.runFor(Duration.ofMillis(200));
       workers.getLast().crash();
@@ -134,8 +137,7 @@ class OppositeJoinOrderTest {
   }
 
   @Test
-  void bothStandbysContinueWithoutAPeersCheckpoint() {
-    boolean isCompleteWithoutCopy = true;
+  void bothStandbysRepeatTheWritersOrderWithoutAPeersCheckpoint() {
     for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
       startCluster(sources);
       simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ManifestRequest));
@@ -146,12 +148,8 @@ class OppositeJoinOrderTest {
         simulation.runFor(STALL_TIMEOUT.dividedBy(100));
         hasReceivedPairs(PAIR_COUNT);
       }
-      isCompleteWithoutCopy &= hasReceivedPairs(PAIR_COUNT);
-
-      simulation.getNetwork().setFilter((_, _, _) -> true);
-      simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT), TIMEOUT);
+      assertThat(hasReceivedPairs(PAIR_COUNT)).isTrue();
     }
-    assumeTrue(isCompleteWithoutCopy, "expected failure: the burst waits for a checkpoint copy");
   }
 
   /** The standbys compare their checkpoints with each other, so the writer lacks their input. */
@@ -164,9 +162,7 @@ class OppositeJoinOrderTest {
       standbys.forEach(SimulatedNode::crash);
       producers.forEach(this::sendRows);
       standbys.forEach(SimulatedNode::restart);
-      simulation
-          .getNetwork()
-          .setFilter(
+      setFilterWithoutOrder(
               (senderId, _, message) ->
                   !(message instanceof ManifestRequest
                       || (message instanceof OutputDigests digests
@@ -176,15 +172,13 @@ class OppositeJoinOrderTest {
       standbys.forEach(SimulatedNode::crash);
       sendRowsOfAnotherKey();
       standbys.forEach(SimulatedNode::restart);
-      simulation
-          .getNetwork()
-          .setFilter(
+      setFilterWithoutOrder(
               (_, receiverId, message) ->
                   !(message instanceof ManifestRequest
                       || (message instanceof OutputDigests && receiverId == writerId)));
       simulation.runFor(Duration.ofSeconds(8));
 
-      simulation.getNetwork().setFilter((_, _, _) -> true);
+      setFilterWithoutOrder((_, _, _) -> true);
 
       simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT + 1), STALL_TIMEOUT);
     }
@@ -197,7 +191,7 @@ class OppositeJoinOrderTest {
     workers.getLast().crash();
     producers.forEach(this::sendRows);
     workers.getLast().restart();
-    simulation.runFor(Duration.ofMillis(100));
+    simulation.runFor(ORDER_TIMEOUT.plusMillis(100));
     failingPeers.forEach(index -> workers.get(index).crash());
 
     long pairCount = 0;
@@ -237,6 +231,16 @@ class OppositeJoinOrderTest {
         simulation.getNodes().stream()
             .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
             .toList();
+    setFilterWithoutOrder((_, _, _) -> true);
+  }
+
+  /** Loses the writer's order, as if a standby's checkpoint already had the other side. */
+  private void setFilterWithoutOrder(SimulatedNetwork.Filter filter) {
+    simulation
+        .getNetwork()
+        .setFilter(
+            (senderId, receiverId, message) ->
+                !(message instanceof OrderReply) && filter.accepts(senderId, receiverId, message));
   }
 
   private boolean hasReceivedPairs(int pairCount) {

@@ -253,6 +253,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   @Override
+  public void onOrderConflict() {
+    LOGGER.info("{} restarts to read in the order of its writer", context.getDescription());
+    start();
+  }
+
+  @Override
   public void onStateTaskDone() {
     maintenanceTask.schedule();
     task.schedule();

@@ -131,6 +131,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     if (!memory.trySpill(output)) {
       addToDifference(output);
     }
+    owner.recordOutput(context, this);
   }
 
   private void addToDifference(PendingOutput output) {
@@ -233,10 +234,9 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public BooleanSupplier createCommitBarrier() {
-    if (!spilled.isEmpty()) {
-      return spilled.createLoadBarrier(difference::createSettleBarrier);
-    }
-    return difference.createSettleBarrier();
+    return spilled.isEmpty()
+        ? difference.createSettleBarrier()
+        : spilled.createLoadBarrier(difference::createSettleBarrier);
   }
 
   /**
@@ -339,7 +339,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public void close() {
     stop();
-    owner.removeLog(log);
+    owner.removeLog(context, log);
   }
 
   @Override
@@ -371,8 +371,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   /**
    * Unmatched rows of the log are kept as hashes, so their count bounds their memory. Below {@link
-   * #setUnmatchedRowLimit}, the log is paused only while no own output is pending, and therefore
-   * never while credit is lacking.
+   * #setUnmatchedRowLimit}, the log is paused only while no own output is pending.
    */
   @Override
   public boolean isLagging() {
@@ -405,6 +404,10 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public boolean isFollowingWriter() {
     return backlogOrder.isFollowing();
+  }
+
+  boolean isWriter() {
+    return writer != null;
   }
 
   boolean isLeading() {

@@ -1,5 +1,8 @@
 package io.sealflow.worker.arrival;
 
+import java.util.List;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderRequest;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
@@ -47,6 +50,8 @@ public final class ArrivalLogs {
   private final Map<LogId, ArrivalLog> logs = new LinkedHashMap<>();
   private final Set<LogId> inheritingLogs = new HashSet<>();
   private final Map<ShardId, OutputComparison> comparisons = new HashMap<>();
+  private final Map<ShardId, InputOrder> orders = new LinkedHashMap<>();
+  private final Map<ShardId, Long> restartOffsets = new HashMap<>();
   private long mismatchCount;
 
   public ArrivalLogs(
@@ -96,8 +101,30 @@ public final class ArrivalLogs {
     setHandler(MarkerQuery.class, MarkerQuery::log, ArrivalLog::onMarkerQuery);
     setHandler(RowMissing.class, RowMissing::log, ArrivalLog::onRowMissing);
     setHandler(WriterBehind.class, WriterBehind::log, (log, _, reply) -> log.onWriterBehind(reply));
-    node.loop()
-        .scheduleRepeating(WriterElections.TICK, () -> logs.values().forEach(ArrivalLog::onTick));
+    setOrderHandlers();
+    node.loop().scheduleRepeating(WriterElections.TICK, this::onTick);
+  }
+
+  private void setOrderHandlers() {
+    network.setHandler(
+        OrderRequest.class,
+        (peer, request) -> {
+          InputOrder order = orders.get(request.shard());
+          peer.send(order == null ? new OrderReply(request.shard(), null) : order.createReply());
+        });
+    network.setHandler(
+        OrderReply.class,
+        (peer, reply) -> {
+          InputOrder order = orders.get(reply.shard());
+          if (order != null) {
+            order.onReply(peer.getNodeId(), reply);
+          }
+        });
+  }
+
+  private void onTick() {
+    logs.values().forEach(ArrivalLog::onTick);
+    orders.values().forEach(InputOrder::onTick);
   }
 
   /**
@@ -127,6 +154,9 @@ public final class ArrivalLogs {
             holdsOutput,
             pendingRowLimit);
     logs.put(log, opened);
+    orders
+        .computeIfAbsent(context.id(), _ -> new InputOrder(context, driver, startedFrontier, restartOffsets))
+        .addLog(opened);
     return opened;
   }
 
@@ -199,7 +229,15 @@ public final class ArrivalLogs {
     mismatchCount++;
   }
 
-  void removeLog(LogId log) {
+  void recordOutput(ShardContext shard, ArrivalLog log) {
+    InputOrder order = log.hasCredit() ? null : orders.get(shard.id());
+    if (order != null) {
+      order.recordBurst(log);
+    }
+  }
+
+  void removeLog(ShardContext shard, LogId log) {
+    orders.remove(shard.id());
     logs.remove(log);
     inheritingLogs.remove(log);
   }

@@ -81,6 +81,19 @@ public final class ArrivalMessages implements MessageCatalog {
   public record WriterFrontier(LogId log, @Nullable Frontier frontier, boolean hasCredit)
       implements Message {}
 
+  /** Asks for an {@link OrderReply}, before the sender reads its first input. */
+  @MessageType(id = 480)
+  public record OrderRequest(ShardId shard) implements Message {}
+
+  /**
+   * Tells a starting replica in which order to read.
+   *
+   * @param points the frontiers that the sender has passed around its bursts of output, the oldest
+   *     first; null unless it writes that output
+   */
+  @MessageType(id = 481)
+  public record OrderReply(ShardId shard, @Nullable List<Frontier> points) implements Message {}
+
   /** Asks about a step marker that the sender has produced and that does not reach the log. */
   @MessageType(id = 417)
   public record MarkerQuery(LogId log, long queryId, long step) implements Message {}

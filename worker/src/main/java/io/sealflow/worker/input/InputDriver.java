@@ -35,6 +35,12 @@ public interface InputDriver {
    */
   default void followWriter(@Nullable Frontier frontier) {}
 
+  /** In mode ARRIVAL, takes no rows before {@link #setOrder}, unless a limit is set. */
+  default void awaitOrder() {}
+
+  /** Reads up to each of {@code points} in turn, before anything else. A limit cancels that. */
+  default void setOrder(List<Frontier> points) {}
+
   /** In mode ARRIVAL, returns whether a server has had a backlog for this replica for a while. */
   default boolean isLagging() {
     return false;

@@ -1,5 +1,8 @@
 package io.sealflow.worker.input;
 
+import java.util.stream.IntStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -53,6 +56,11 @@ public final class UnorderedDriver implements InputDriver {
   private final List<Input> inputs = new ArrayList<>();
   private int nextInputIndex;
   private boolean isFollowing;
+  private boolean awaitsOrder;
+
+  /** The points of {@link #setOrder} that may not have been reached. */
+  private final Queue<Frontier> order = new ArrayDeque<>();
+
   private boolean isOutOfStateMemory;
 
   private boolean isReadAheadPaused;
@@ -124,6 +132,11 @@ public final class UnorderedDriver implements InputDriver {
     if (beginReadyStep(limit)) {
       return true;
     }
+    Frontier nextPoint = findNextPoint();
+    return !awaitsOrder && processNextChunk(nextPoint == null ? limit : nextPoint);
+  }
+
+  private boolean processNextChunk(@Nullable Frontier limit) {
     for (int count = 0; count < inputs.size(); count++) {
       int index = nextInputIndex;
       nextInputIndex = (index + 1) % inputs.size();
@@ -140,8 +153,54 @@ public final class UnorderedDriver implements InputDriver {
     return false;
   }
 
+  private @Nullable Frontier findNextPoint() {
+    order.removeIf(point -> isOutOfStateMemory || hasReachedOffsets(point));
+    return order.peek();
+  }
+
+  private boolean hasReachedOffsets(Frontier point) {
+    return IntStream.range(0, inputs.size())
+        .allMatch(index -> inputs.get(index).getTracker().hasReached(point.feeds().get(index).offsets()));
+  }
+
+  /** A cycle must be able to read its own feeds first. */
+  @Override
+  public void awaitOrder() {
+    awaitsOrder = inputs.stream().noneMatch(Input::isFeedback);
+  }
+
+  @Override
+  public void setOrder(List<Frontier> points) {
+    if (awaitsOrder) {
+      awaitsOrder = false;
+      order.addAll(points);
+      if (findNextPoint() != null) {
+        inputs.forEach(this::restartInput);
+      }
+      context.listener().onReady();
+    }
+  }
+
+  private void cancelOrder() {
+    awaitsOrder = false;
+    order.clear();
+  }
+
+  /** Discards what has been read ahead, which may be in any order. */
+  private void restartInput(Input input) {
+    input.chunks.restart();
+    if (isFollowing) {
+      input.chunks.setReadAhead(false);
+    }
+    int index = inputs.indexOf(input);
+    order.forEach(point -> input.chunks.requestRange(point.feeds().get(index).offsets()));
+  }
+
   @Override
   public void setLimit(@Nullable List<GroupOffsets> ends) {
+    if (ends != null) {
+      cancelOrder();
+    }
     admittedBytesEnd = ends == null ? 0 : getReceivedBytes() + BARRIER_ADMISSION_BYTES;
     for (Input input : inputs) {
       input.chunks.setLimit(GroupOffsets.findOffsets(ends, input.getTracker().getGroup()));
@@ -152,6 +211,9 @@ public final class UnorderedDriver implements InputDriver {
 
   @Override
   public void setFeedLimits(@Nullable Frontier limit) {
+    if (limit != null) {
+      cancelOrder();
+    }
     for (int index = 0; index < inputs.size(); index++) {
       inputs.get(index).chunks.setLimit(limit == null ? null : limit.feeds().get(index).offsets());
     }
@@ -165,7 +227,7 @@ public final class UnorderedDriver implements InputDriver {
       isFollowing = frontier != null;
       for (Input input : inputs) {
         if (isFollowing) {
-          input.chunks.restart();
+          restartInput(input);
         }
         input.chunks.setReadAhead(!isFollowing);
       }
