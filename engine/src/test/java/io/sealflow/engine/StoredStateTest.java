@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.protocol.memory.MemoryReservation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -182,28 +183,33 @@ class StoredStateTest {
   }
 
   /** A lane is rebuilt while the others have free slots in the pages that all lanes share. */
-  @Test
-  void cacheThatShrinksAfterEvictionsInPlaceKeepsEveryPartition() {
+  @ParameterizedTest
+  @ValueSource(ints = {6000, 8000, 10_000, 12_000, 14_000, 16_000})
+  void cacheThatShrinksAfterEvictionsInPlaceKeepsEveryPartition(int reusedSlotCount) {
     MemoryPool pool = new MemoryPool(4 << 20);
     NamedTable named = createTable();
     MemoryBudget budget = new MemoryBudget(pool, 4 << 20, () -> Long.MAX_VALUE);
     StateCache cache = TestTables.createCache(List.of(named), TestDisks.createDisk(), budget);
-    long[] keys = new Random(1).longs(300_000).toArray();
-    // One key stays in each of the first pages.
-    long[] activeKeys = IntStream.range(0, 32).mapToLong(page -> keys[512 * page]).toArray();
-    for (int from = 0; from < keys.length; from += 1000) {
-      Column added = Column.of(FieldType.INT64, Arrays.copyOfRange(keys, from, from + 1000));
-      named.table().findOrInsert(Batch.of(1000, added));
-      named.table().find(Batch.of(32, Column.of(FieldType.INT64, activeKeys)));
-      cache.updateReservation();
-      if (pool.getFreeBytes() < 0 && pool.getReservationCount() == 0) {
-        pool.openReservation().setBytes(1 << 19);
-        assertThat(cache.evictExcess()).isTrue();
-      }
+    Random random = new Random(1);
+    long keyCount = 0;
+    do {
+      keyCount += insertKeys(named, random, 1000);
+    } while (!cache.evictExcess());
+    keyCount += insertKeys(named, random, reusedSlotCount);
+    try (MemoryReservation otherUse = pool.openReservation()) {
+      otherUse.setBytes(1 << 20);
+      cache.evictExcess();
     }
+    keyCount += insertKeys(named, random, 100_000);
+
     long[] visitedCount = {0};
     named.table().visitPartitions((slots, _) -> visitedCount[0] += slots.getCount());
-    assertThat(visitedCount[0]).isEqualTo(keys.length);
+    assertThat(visitedCount[0]).isEqualTo(keyCount);
+  }
+
+  private static int insertKeys(NamedTable named, Random random, int count) {
+    named.table().findOrInsert(Batch.of(count, Column.of(FieldType.INT64, random.longs(count).toArray())));
+    return count;
   }
 
   private static NamedTable createTable() {

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
 /**
  * Measures one engine whose state is on a real disk. Arguments: the keys ({@code history}, {@code
  * random} or {@code uuid}), their number, the state cache in MiB, and the parent of a temporary
- * directory. Each key first gets a row. The measured rows follow: half as many new keys, or those
+ * directory. Each key first gets a row. The measured rows follow: as many new keys, or those
  * of the workload {@code history}.
  */
 public final class StoredStateBenchmark {
@@ -73,11 +73,16 @@ public final class StoredStateBenchmark {
     var benchmark =
         new StoredStateBenchmark(
             arguments[0], keyCount, Long.parseLong(arguments[2]) << 20, directory);
-    benchmark.measureRows("fill", 0, keyCount);
-    benchmark.measureRows("measured", keyCount, keyCount + keyCount / 2);
+    benchmark.fillState();
+    benchmark.measureRows("measured", keyCount, 2 * keyCount);
     benchmark.engine.close();
     DirectoryTrees.delete(directory);
   }
+
+  /** A method of its own, so that a profile can exclude it. */
+  private void fillState() {
+ measureRows("fill", 0, keyCount);
+}
 
   private void measureRows(String phase, long fromRow, long toRow) {
     long startNanos = System.nanoTime();

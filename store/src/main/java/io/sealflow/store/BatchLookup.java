@@ -1,5 +1,6 @@
 package io.sealflow.store;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
@@ -63,6 +64,7 @@ final class BatchLookup {
 
   /** {@code runs} has the oldest first. Only false positives of filters need a further round. */
   void searchRuns(List<Run> runs) {
+    sortByShardHash();
     while (searchedCount > 0) {
       candidateCount = 0;
       for (int runIndex = runs.size() - 1; runIndex >= 0 && searchedCount > 0; runIndex--) {
@@ -76,16 +78,35 @@ final class BatchLookup {
     }
   }
 
+  /** Consecutive keys are then mostly in the same file, and in ascending order there. */
+  private void sortByShardHash() {
+    long[] words = new long[searchedCount];
+    for (int position = 0; position < searchedCount; position++) {
+      Entry key = keys[searchedKeys[position]];
+      long hash = Keys.readWord(key.bytes, key.keyStart + hashOffset, key.keyEnd);
+      words[position] = (hash >>> Integer.SIZE << (Integer.SIZE - 1)) | searchedKeys[position];
+    }
+    Arrays.sort(words);
+    for (int position = 0; position < searchedCount; position++) {
+      searchedKeys[position] = (int) words[position] & Integer.MAX_VALUE;
+    }
+  }
+
   /** Moves the keys that {@code run} may have to {@link #passKeys}, and returns their number. */
   private int findExtents(Run run, int runIndex) {
     int count = 0;
     int keptCount = 0;
+    Extent recent = run.getExtents().getFirst();
     for (int position = 0; position < searchedCount; position++) {
       int index = searchedKeys[position];
-      Extent extent = runIndex < runEnds[index] ? run.findCandidate(keys[index]) : null;
+      Extent extent = null;
+      if (runIndex < runEnds[index]) {
+        extent = recent.enclosesWords(keys[index]) ? recent : run.findCandidate(keys[index]);
+      }
       if (extent == null) {
         searchedKeys[keptCount++] = index;
       } else {
+        recent = extent;
         extents[index] = extent;
         passKeys[count] = index;
         files[count] = extent.file();

@@ -33,7 +33,7 @@ final class PageLoader {
       }
     }
     int sum = 0;
-    for (int offset = 0; offset < byteCount; offset += 2 * CACHE_LINE_BYTES) {
+    for (int offset = 0; offset < byteCount; offset += CACHE_LINE_BYTES) {
       for (int index = 0; index < count; index++) {
         sum += files[index].loadByte(positions[index] + offset);
       }

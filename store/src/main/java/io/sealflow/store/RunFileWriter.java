@@ -13,11 +13,11 @@ import java.util.zip.CRC32C;
 /** Writes one {@link RunFile} under a scratch name, from entries in ascending key order. */
 final class RunFileWriter implements AutoCloseable {
   /** A lookup copies, verifies and searches one block. */
-  static final int BLOCK_BYTES = 512;
+  static final int BLOCK_BYTES = 256;
 
   private static final int BUFFER_BYTES = 64 << 10;
 
-  // These bound the heap of a file's index and filter to about 1 MiB each while it is written.
+  // These bound the heap of a file's index and filter to 2 and 1 MiB while it is written.
   static final int MAX_FILE_BYTES = 24 << 20;
   private static final int MAX_ENTRY_COUNT = 600_000;
 

@@ -23,9 +23,13 @@ record WorkerMemory(
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
   // rest of the heap is for output logs, transient batches and the garbage collector.
   private static final double POOL_FACTOR = 2.25;
+  private static final double MIN_STATE_FACTOR = 1.25;
+  private static final double MAX_STATE_FACTOR = 1.75;
   private static final double CHECKPOINT_FACTOR = 0.25;
   private static final double SPARE_READ_AHEAD_FACTOR = 0.25;
   private static final double WRITE_BUFFER_FACTOR = 0.25;
+
+  private static final int STATE_MARGIN_BYTES = 32 << 20;
 
   /** What one replica holds outside its engine. */
   record Buffers(MemoryReservation readAhead, MemoryReservation checkpoint) {
@@ -35,11 +39,19 @@ record WorkerMemory(
     }
   }
 
+  /** What is outside the pool hardly grows with the heap, so a larger one caches a larger share. */
+  private static long getStateBytes(long memoryBudgetBytes) {
+    return (long)
+        Math.max(
+            MIN_STATE_FACTOR * (double) memoryBudgetBytes,
+            MAX_STATE_FACTOR * (double) memoryBudgetBytes - STATE_MARGIN_BYTES);
+  }
+
   static WorkerMemory create(long memoryBudgetBytes, LongSupplier spillSpaceBytes) {
     MemoryPool pool = new MemoryPool((long) (POOL_FACTOR * (double) memoryBudgetBytes));
     return new WorkerMemory(
         pool,
-        new MemoryBudget(pool, memoryBudgetBytes, spillSpaceBytes),
+        new MemoryBudget(pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
         pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (WRITE_BUFFER_FACTOR * (double) memoryBudgetBytes)));

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * fragment: -1(4) byte...                          precedes its block
  * bytes:   byteCount(4) byte...
  * </pre>
+ *
+ * <p>In a snapshot with files, a last word is 1 if those have a version of the partition.
  */
 final class BlockEncoder {
   /** Bounds the slots of a block, so that it is transposed within the cache. */
@@ -37,12 +39,14 @@ final class BlockEncoder {
   private final SlotStore store;
   private final List<StoredWords> components;
   private final int wordColumnCount;
+  private final boolean hasFiles;
   private final List<Codec<Object>> codecs;
   private final BatchEncoder encoder = new BatchEncoder(0);
   private long[] values = {};
   private long[] presence = {};
 
-  BlockEncoder(List<NamedTable> sharers) {
+  BlockEncoder(List<NamedTable> sharers, boolean hasFiles) {
+    this.hasFiles = hasFiles;
     table = sharers.getFirst().table();
     store = table.getStore();
     components = StoredWords.assignColumns(sharers);
@@ -112,10 +116,16 @@ final class BlockEncoder {
       presence = new long[slots.length];
     }
     Batch keys = table.readKeys(window, slots);
-    encoder.beginBatch(slots.length, keys.columns().size() + wordColumnCount);
+    encoder.beginBatch(slots.length, keys.columns().size() + wordColumnCount + (hasFiles ? 1 : 0));
     keys.columns().forEach(column -> encoder.writeColumn(column, null, 0));
     Slots located = new Slots(store, slots);
     components.forEach(component -> writeColumns(component, located));
+    if (hasFiles) {
+      for (int row = 0; row < slots.length; row++) {
+        values[row] = store.flags.hasFlag(slots[row], CacheFlags.STORED) ? 1 : 0;
+      }
+      encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
+    }
     return encoder.endBatch();
   }
 

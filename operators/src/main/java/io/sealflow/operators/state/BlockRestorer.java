@@ -33,6 +33,7 @@ public final class BlockRestorer {
   private final List<InputStream> fragments = new ArrayList<>();
 
   private boolean isOverwriting;
+  private boolean hasAdoptedFiles;
 
   /**
    * Creates a restorer.
@@ -56,6 +57,14 @@ public final class BlockRestorer {
   /** Makes each following row replace what its components have in the partition with its key. */
   void enableOverwriting() {
     isOverwriting = true;
+  }
+
+  /**
+   * Declares that the table refers to the snapshot's files, and that each following row has all of
+   * its partition. Nothing is then read from those files.
+   */
+  void declareAdoptedFiles() {
+    hasAdoptedFiles = true;
   }
 
   /** Restores a block of a {@link TableSnapshot}. */
@@ -93,6 +102,10 @@ public final class BlockRestorer {
 
   private void restoreRows(StateBlock stored, int expectedWindowSize, ArrayArena arena) {
     StateBlock own = stored.selectRows(filter.findRows(stored.keys()), arena);
+    if (hasAdoptedFiles) {
+      insertOverFiles(own, expectedWindowSize, arena);
+      return;
+    }
     if (isOverwriting && own.keys().rowCount() > 0) {
       Slots previous = table.find(own.keys());
       copiers.forEach(copier -> copier.clearFields(previous));
@@ -108,6 +121,20 @@ public final class BlockRestorer {
     Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
     for (FieldCopier copier : copiers) {
       copier.copyFields(block, slots, arena);
+    }
+  }
+
+  private void insertOverFiles(StateBlock block, int expectedWindowSize, ArrayArena arena) {
+    if (block.keys().rowCount() == 0) {
+      return;
+    }
+    Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
+    copiers.forEach(copier -> copier.copyFields(block, slots, arena));
+    long[] isStored = block.words().columns().getLast().values();
+    SlotStore store = table.getStore();
+    for (int row = 0; row < slots.getCount(); row++) {
+      store.flags.setFlags(slots.slots[row], (int) isStored[row] * CacheFlags.STORED);
+      table.countUncached(store.getOwner(slots.slots[row]), -isStored[row]);
     }
   }
 

@@ -63,8 +63,11 @@ public final class FileRestorer {
         mode == Mode.DECODED
             || (mode == Mode.INHERITED
                 && target.sharers.stream().anyMatch(named -> named.layout().hasUserCodec()));
-    return (mustDecode || !hasTargetFormat() ? convertFiles() : adoptFiles(mode))
-        .andThen(() -> SlicedIo.of(blocks::enableOverwriting));
+    if (mustDecode || !hasTargetFormat()) {
+      return convertFiles().andThen(() -> SlicedIo.of(blocks::enableOverwriting));
+    }
+    blocks.declareAdoptedFiles();
+    return adoptFiles(mode);
   }
 
   private boolean hasTargetFormat() {

@@ -440,8 +440,8 @@ public final class PartitionTable {
   }
 
   /**
-   * As {@link #findOrInsert}, for keys of one window that are mostly absent, for which the search
-   * for candidates would be in vain.
+   * As {@link #findOrInsert}, for keys that are mostly absent, for which the search for
+   * candidates would be in vain. It loads no stored partition.
    *
    * @param expectedWindowSize the partitions to reserve if the window is new
    */
@@ -450,19 +450,17 @@ public final class PartitionTable {
     reserveRows(rowCount);
     Batch windowValues = keys.project(windowColumns);
     EncodedKeys windowWords = EncodedKeys.encode(windowFields, windowValues, hashes);
-    if (!windows.isCoalescing() && !windowWords.isConstant(rowCount)) {
-      // The stored table had fewer window fields, or coalesced its windows.
-      return new Slots(store, Arrays.copyOf(findOrInsert(keys).slots, rowCount));
-    }
+    // The stored table may have had fewer window fields, or coalesced its windows.
+    boolean isOneWindow = windowWords.isConstant(rowCount);
     WindowTable window = getWindow(windowValues, 0, true);
-    window.reservePartitions(windows.isCoalescing() ? 0 : expectedWindowSize);
+    window.reservePartitions(windows.isCoalescing() || !isOneWindow ? 0 : expectedWindowSize);
     accessCount += rowCount;
     EncodedKeys encoded = encodeKeys(keys);
     encoded.computeHashes(rowCount);
     window.prefetchBuckets(hashes, rowCount);
     int[] slots = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      if (windows.isCoalescing() && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
+      if (!isOneWindow && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
         window = getWindow(windowValues, row, true);
       }
       window.lastAccessCount = accessCount;

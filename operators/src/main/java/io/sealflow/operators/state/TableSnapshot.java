@@ -50,7 +50,8 @@ public final class TableSnapshot implements AutoCloseable {
     PartitionTable table = sharers.getFirst().table();
     this.sink = sink;
     store = table.getStore();
-    encoder = new BlockEncoder(sharers);
+    files = store.stored == null ? null : store.stored.describeFiles();
+    encoder = new BlockEncoder(sharers, files != null);
     blockSlotCount = encoder.getMaxSlotCount();
     pendingBits = new long[Math.ceilDiv(store.getSlotNumberLimit(), Long.SIZE)];
     Arrays.fill(pendingBits, -1);
@@ -58,7 +59,6 @@ public final class TableSnapshot implements AutoCloseable {
     for (WindowTable window : table.getWindows()) {
       scans.put(window, new WindowScan(window.getPagesByLane()));
     }
-    files = store.stored == null ? null : store.stored.describeFiles();
     store.snapshot = this;
   }
 

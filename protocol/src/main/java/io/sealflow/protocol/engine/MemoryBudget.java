@@ -98,10 +98,16 @@ public final class MemoryBudget {
    * at that time.
    */
   public MemoryBudget(MemoryPool pool, long limitBytes, LongSupplier spillSpaceBytes) {
+    this(pool, limitBytes, (long) (STATE_POOL_FACTOR * (double) limitBytes), spillSpaceBytes);
+  }
+
+  /** As above, with {@code stateBytes} for the {@link #getStatePool state pool}. */
+  public MemoryBudget(
+      MemoryPool pool, long limitBytes, long stateBytes, LongSupplier spillSpaceBytes) {
     this.limitBytes = limitBytes;
     this.spillSpaceBytes = spillSpaceBytes;
     rowReservation = pool.openReservation();
-    statePool = pool.createChild((long) (STATE_POOL_FACTOR * (double) limitBytes));
+    statePool = pool.createChild(stateBytes);
   }
 
   /** Returns the pool of the state that engines cache, and of its filters and indexes. */
@@ -184,7 +190,7 @@ public final class MemoryBudget {
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
   public boolean isWindowHeapFull() {
-    return (windowStateBytes - spilledWindowBytes) / 2 > limitBytes;
+    return (double) (windowStateBytes - spilledWindowBytes) > 1.6 * (double) statePool.getCapacityBytes();
   }
 
   /**
@@ -219,11 +225,6 @@ public final class MemoryBudget {
             > statePool.getCapacityBytes() / 4;
     Long requestedBytes = isPoolExhausted ? spillRequests.get(spillDirectory) : null;
     return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
-  }
-
-  /** Returns whether engines should open no window before its rows are needed. */
-  public boolean isWindowStateFull() {
-    return windowStateBytes > limitBytes / 2;
   }
 
   /**
