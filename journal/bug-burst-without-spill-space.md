@@ -1,6 +1,6 @@
 # A burst without spill space exhausted the heap
 
-Case: `bursts-in-different-orders-wait-for-disk`. An independent, model-run test of [an earlier fix](bug-custom-burst-fills-disks.md) found it for a custom component. For joins it followed from the code.
+An independent, model-run test of [an earlier fix](bug-custom-burst-fills-disks.md) found it for a custom component. For joins it followed from the code.
 
 **Symptom.** Two replicas took two bursts of 500 MiB in different orders, on disks of 700 MiB. After 35 s both ran out of heap, and again after a restart.
 
@@ -18,5 +18,5 @@ The rest of a call spills into the disk reserve. In the original case no worker 
 
 **Tests.** `BurstWithoutSpillSpaceTest`, `OutputMemoryTest`.
 
-**Still open.** The shard waits for space, although the standby could confirm the rows if it had the writer's order. The case is therefore still expected to fail.
-A restart of the standby from its checkpoint was rejected. A replica with a custom component must first repeat the input that it has recorded as processed, which has the old order, and a join's checkpoint may already hold the other side.
+The shard then still waited for space, until standbys learned [the writer's order](bug-opposite-join-order.md#repeating-the-writers-order).
+A restart of the standby had been rejected, because a replica with a custom component first had to repeat the input that it had recorded as processed. The input frontier in the log removed that record.

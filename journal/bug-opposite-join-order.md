@@ -46,6 +46,22 @@ against 20 s with the same order. Their event loops paused for more than 5 s at 
 
 **Tests.** `OppositeJoinOrderTest`, `UnmatchedLogRowsTest`.
 
+## Repeating the writer's order
+
+Two cases remained: a stall of 40 s when no checkpoint could be copied, and a wait for an operator on short disks. In both, a restarted standby chose its own order.
+
+| Option | Verdict |
+|---|---|
+| Append each input frontier to the log, and always follow it | Not built. Standbys would wait for the writer at all times, and a burst needs its order before its first entry is committed |
+| Give the standby one frontier at a time through `BacklogOrder` | Not built. A round trip for each, and the logs of one shard share a driver, so the idle `errors` log would release it |
+| Each replica keeps the frontiers around its last 16 chunks that exhausted its credit (`InputOrder`). A starting replica asks for the writer's, and requests them as ranges | Chosen. Without bursts the list is empty, and the cost is one round trip at the start, or 0.5 s if the writer is silent |
+
+A standby that already waits for disk space starts again from its checkpoint, once for each position of the log. The first version did so without asking the writer,
+and repeated the 30 s wait for a checkpoint in vain when the order could not be had.
+
+Two bursts of 500 MiB on disks of 700 MiB were delivered 67 s after the start of the case, in its one run on a loaded machine. The paths above remain for a checkpoint that already
+holds the other side of a join. Their tests now drop the writer's reply.
+
 ## Failed attempt: matching the log against spilled output
 
 It passed its tests, but made `simulate --replace --seeds 22` miss its barrier. The reason is unknown, so it was discarded. It changed no format, and its work grows with the square of the burst.

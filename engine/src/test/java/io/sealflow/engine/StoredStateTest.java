@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.protocol.memory.MemoryReservation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -23,6 +22,7 @@ import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.store.HashRange;
 import java.io.ByteArrayInputStream;
@@ -30,7 +30,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -208,7 +207,9 @@ class StoredStateTest {
   }
 
   private static int insertKeys(NamedTable named, Random random, int count) {
-    named.table().findOrInsert(Batch.of(count, Column.of(FieldType.INT64, random.longs(count).toArray())));
+    named
+        .table()
+        .findOrInsert(Batch.of(count, Column.of(FieldType.INT64, random.longs(count).toArray())));
     return count;
   }
 

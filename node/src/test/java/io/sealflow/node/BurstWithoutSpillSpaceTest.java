@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
@@ -14,6 +13,7 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +38,10 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
       sinks: [totals]
       """;
 
-  /** The only standby takes the sides of the burst in the opposite order, and never learns the writer's. */
+  /**
+   * The only standby takes the sides of the burst in the opposite order, and never learns the
+   * writer's.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void standbyWaitsForDiskSpaceInsteadOfHoldingTheBurst(boolean hasStandbySpillSpace) {

@@ -1,9 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.simulator.SimulatedNetwork;
-import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
@@ -16,10 +13,12 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNetwork;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import io.sealflow.worker.arrival.ArrivalMessages.OutputDigests;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import java.time.Duration;
@@ -163,19 +162,19 @@ class OppositeJoinOrderTest {
       producers.forEach(this::sendRows);
       standbys.forEach(SimulatedNode::restart);
       setFilterWithoutOrder(
-              (senderId, _, message) ->
-                  !(message instanceof ManifestRequest
-                      || (message instanceof OutputDigests digests
-                          && digests.isRequest()
-                          && senderId != writerId)));
+          (senderId, _, message) ->
+              !(message instanceof ManifestRequest
+                  || (message instanceof OutputDigests digests
+                      && digests.isRequest()
+                      && senderId != writerId)));
       simulation.runFor(Duration.ofSeconds(10));
       standbys.forEach(SimulatedNode::crash);
       sendRowsOfAnotherKey();
       standbys.forEach(SimulatedNode::restart);
       setFilterWithoutOrder(
-              (_, receiverId, message) ->
-                  !(message instanceof ManifestRequest
-                      || (message instanceof OutputDigests && receiverId == writerId)));
+          (_, receiverId, message) ->
+              !(message instanceof ManifestRequest
+                  || (message instanceof OutputDigests && receiverId == writerId)));
       simulation.runFor(Duration.ofSeconds(8));
 
       setFilterWithoutOrder((_, _, _) -> true);

@@ -29,8 +29,8 @@ import java.util.stream.LongStream;
 /**
  * Measures one engine whose state is on a real disk. Arguments: the keys ({@code history}, {@code
  * random} or {@code uuid}), their number, the state cache in MiB, and the parent of a temporary
- * directory. Each key first gets a row. The measured rows follow: as many new keys, or those
- * of the workload {@code history}.
+ * directory. Each key first gets a row. The measured rows follow: as many new keys, or those of the
+ * workload {@code history}.
  */
 public final class StoredStateBenchmark {
   private static final int BATCH_ROW_COUNT = 8192;
@@ -81,8 +81,8 @@ public final class StoredStateBenchmark {
 
   /** A method of its own, so that a profile can exclude it. */
   private void fillState() {
- measureRows("fill", 0, keyCount);
-}
+    measureRows("fill", 0, keyCount);
+  }
 
   private void measureRows(String phase, long fromRow, long toRow) {
     long startNanos = System.nanoTime();

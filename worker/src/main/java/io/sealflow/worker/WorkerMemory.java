@@ -51,7 +51,8 @@ record WorkerMemory(
     MemoryPool pool = new MemoryPool((long) (POOL_FACTOR * (double) memoryBudgetBytes));
     return new WorkerMemory(
         pool,
-        new MemoryBudget(pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
+        new MemoryBudget(
+            pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
         pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (WRITE_BUFFER_FACTOR * (double) memoryBudgetBytes)));

@@ -440,8 +440,8 @@ public final class PartitionTable {
   }
 
   /**
-   * As {@link #findOrInsert}, for keys that are mostly absent, for which the search for
-   * candidates would be in vain. It loads no stored partition.
+   * As {@link #findOrInsert}, for keys that are mostly absent, for which the search for candidates
+   * would be in vain. It loads no stored partition.
    *
    * @param expectedWindowSize the partitions to reserve if the window is new
    */

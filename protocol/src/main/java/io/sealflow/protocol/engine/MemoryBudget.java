@@ -190,7 +190,8 @@ public final class MemoryBudget {
 
   /** Returns whether the window state in memory has reached the last limit that the heap allows. */
   public boolean isWindowHeapFull() {
-    return (double) (windowStateBytes - spilledWindowBytes) > 1.6 * (double) statePool.getCapacityBytes();
+    return (double) (windowStateBytes - spilledWindowBytes)
+        > 1.6 * (double) statePool.getCapacityBytes();
   }
 
   /**

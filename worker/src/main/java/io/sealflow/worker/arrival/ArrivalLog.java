@@ -369,10 +369,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
     }
   }
 
-  /**
-   * Unmatched rows of the log are kept as hashes, so their count bounds their memory. Below {@link
-   * #setUnmatchedRowLimit}, the log is paused only while no own output is pending.
-   */
+  /** Below {@link #setUnmatchedRowLimit}, this pauses the log only if no own output is pending. */
   @Override
   public boolean isLagging() {
     return difference.getUnmatchedLogRowCount() >= maxPendingRows;

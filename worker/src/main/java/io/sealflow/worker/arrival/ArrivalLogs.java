@@ -1,8 +1,5 @@
 package io.sealflow.worker.arrival;
 
-import java.util.List;
-import io.sealflow.worker.arrival.ArrivalMessages.OrderRequest;
-import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
@@ -13,6 +10,8 @@ import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.ConfirmationRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.CycleFull;
 import io.sealflow.worker.arrival.ArrivalMessages.MarkerQuery;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
+import io.sealflow.worker.arrival.ArrivalMessages.OrderRequest;
 import io.sealflow.worker.arrival.ArrivalMessages.RowMissing;
 import io.sealflow.worker.arrival.ArrivalMessages.RowQuery;
 import io.sealflow.worker.arrival.ArrivalMessages.WriterBehind;
@@ -155,7 +154,8 @@ public final class ArrivalLogs {
             pendingRowLimit);
     logs.put(log, opened);
     orders
-        .computeIfAbsent(context.id(), _ -> new InputOrder(context, driver, startedFrontier, restartOffsets))
+        .computeIfAbsent(
+            context.id(), _ -> new InputOrder(context, driver, startedFrontier, restartOffsets))
         .addLog(opened);
     return opened;
   }

@@ -1,18 +1,18 @@
 package io.sealflow.worker.arrival;
 
-import io.sealflow.worker.shard.ShardId;
-import java.util.Objects;
-import java.util.Map;
-import java.util.ArrayList;
 import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
 import io.sealflow.worker.arrival.ArrivalMessages.OrderRequest;
 import io.sealflow.worker.input.InputDriver;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.ShardId;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +45,16 @@ final class InputOrder {
 
   private int tickCount;
 
-  /** {@code restartOffsets} outlives the replica, and has the sum of the log offsets at its last conflict. */
-  InputOrder(ShardContext context, InputDriver driver, Supplier<Frontier> startedFrontier, Map<ShardId, Long> restartOffsets) {
- this.restartOffsets = restartOffsets;
+  /**
+   * {@code restartOffsets} outlives the replica, and has the sum of the log offsets at its last
+   * conflict.
+   */
+  InputOrder(
+      ShardContext context,
+      InputDriver driver,
+      Supplier<Frontier> startedFrontier,
+      Map<ShardId, Long> restartOffsets) {
+    this.restartOffsets = restartOffsets;
     this.context = context;
     this.driver = driver;
     this.startedFrontier = startedFrontier;

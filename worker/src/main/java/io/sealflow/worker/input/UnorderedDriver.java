@@ -1,8 +1,5 @@
 package io.sealflow.worker.input;
 
-import java.util.stream.IntStream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -14,11 +11,14 @@ import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +160,8 @@ public final class UnorderedDriver implements InputDriver {
 
   private boolean hasReachedOffsets(Frontier point) {
     return IntStream.range(0, inputs.size())
-        .allMatch(index -> inputs.get(index).getTracker().hasReached(point.feeds().get(index).offsets()));
+        .allMatch(
+            index -> inputs.get(index).getTracker().hasReached(point.feeds().get(index).offsets()));
   }
 
   /** A cycle must be able to read its own feeds first. */

@@ -51,7 +51,9 @@ public record ShardContext(
     /** The replica may have work to do. */
     void onReady();
 
-    /** The replica can continue only if it reads its input since its checkpoint in another order. */
+    /**
+     * The replica can continue only if it reads its input since its checkpoint in another order.
+     */
     default void onOrderConflict() {}
 
     /** A task on the files of the state has ended. */
