@@ -22,12 +22,6 @@ public final class BatchEncoder {
   /** Another encoding costs each reader about as much time as sending this many bits. */
   private static final int MIN_SAVED_BITS = 4;
 
-  /** The inverse of 125 modulo 2^64. A multiplication by it divides a multiple of 125. */
-  private static final long INVERSE_OF_125 = 0x1cac083126e978d5L;
-
-  /** A signed number of this many bits can be multiplied by 1000 without overflow. */
-  private static final int MILLIS_BITS = 54;
-
   private final WireWriter writer;
   private final NumberDictionary numberDictionary = new NumberDictionary();
 
@@ -215,23 +209,11 @@ public final class BatchEncoder {
     if (millis.length < count) {
       millis = new long[count];
     }
-    if (!tryDivideToMillis(values, millis, count)) {
+    if (!Timestamps.tryDivideToMillis(values, millis, 0, count)) {
       return values;
     }
     writer.getBuffer()[tagPosition] |= (byte) ColumnHeader.SCALED_FLAG;
     return millis;
-  }
-
-  /** Vectorizes, unlike a division. The product is small only if the value is a multiple of 125. */
-  private static boolean tryDivideToMillis(long[] micros, long[] quotients, int count) {
-    long excessBits = 0;
-    for (int row = 0; row < count; row++) {
-      long value = micros[row];
-      long quotient = (value >> 3) * INVERSE_OF_125;
-      quotients[row] = quotient;
-      excessBits |= (value & 7) | ((quotient + (1L << (MILLIS_BITS - 1))) >>> MILLIS_BITS);
-    }
-    return excessBits == 0;
   }
 
   private void writeNumbers(long[] values) {

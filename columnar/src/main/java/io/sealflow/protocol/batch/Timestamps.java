@@ -20,6 +20,12 @@ public final class Timestamps {
   private static final int NANOS_PER_MICRO = 1000;
   private static final long MAX_MILLIS = Long.MAX_VALUE / MICROS_PER_MILLI - 1;
 
+  /** The inverse of 125 modulo 2^64. A multiplication by it divides a multiple of 125. */
+  private static final long INVERSE_OF_125 = 0x1cac083126e978d5L;
+
+  /** A signed number of this many bits can be multiplied by 1000 without overflow. */
+  private static final int MILLIS_BITS = 54;
+
   private Timestamps() {}
 
   /** Returns the millisecond that contains {@code value}, a timestamp of {@code type}. */
@@ -146,5 +152,21 @@ public final class Timestamps {
       millis[row] = Math.floorDiv(micros[row], MICROS_PER_MILLI);
     }
     return new Column(FieldType.TIMESTAMP, millis, column.nulls(), Column.NO_DICTIONARY);
+  }
+
+  /**
+   * Divides the elements {@code from} to {@code to - 1} by 1000, and returns whether all were
+   * multiples of it. It vectorizes, unlike a division: the product with the inverse is small only
+   * for a multiple of 125.
+   */
+  public static boolean tryDivideToMillis(long[] micros, long[] quotients, int from, int to) {
+    long excessBits = 0;
+    for (int row = from; row < to; row++) {
+      long value = micros[row];
+      long quotient = (value >> 3) * INVERSE_OF_125;
+      quotients[row] = quotient;
+      excessBits |= (value & 7) | ((quotient + (1L << (MILLIS_BITS - 1))) >>> MILLIS_BITS);
+    }
+    return excessBits == 0;
   }
 }

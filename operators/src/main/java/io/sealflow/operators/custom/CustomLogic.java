@@ -306,12 +306,12 @@ final class CustomLogic implements OperatorLogic {
   private void processTimedRows(Rows rows, Slots slots) {
     int input = invocation.input;
     String timeField = context.getSignature().orderBy().getFirst().field();
-    Column times = rows.getColumn(context.getInputSchema(input).requireIndex(timeField));
+    Column times = invocation.record.convertToMillis(context.getInputSchema(input).requireIndex(timeField));
     boolean hasTimers = binding.hasTimers();
     boolean isWritable = isWriter[input];
     invocation.callback = Invocation.Callback.RECORD;
     for (int row = 0; row < slots.getCount(); row++) {
-      long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.getMillis(row);
+      long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
       invocation.row = row;
 
       state.bindRow(row, true);

@@ -1,5 +1,6 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.InputField;
 import io.sealflow.api.Values;
@@ -20,6 +21,10 @@ class ValuesView implements Values {
   /** The values of the columns that have been read and have no nulls. */
   private long[] @Nullable [] plainValues = {};
 
+  /** As {@link #plainValues}, for the timestamp columns that have been read as milliseconds. */
+  private long[] @Nullable [] plainMillis = {};
+
+  private final ArrayArena arena = new ArrayArena();
   private int input;
 
   ValuesView(Invocation invocation) {
@@ -31,6 +36,8 @@ class ValuesView implements Values {
     rows = newRows;
     columns = new Column[newRows.getColumnCount()];
     plainValues = new long[columns.length][];
+    plainMillis = new long[columns.length][];
+    arena.reset();
   }
 
   Rows getRows() {
@@ -61,8 +68,20 @@ class ValuesView implements Values {
     if (field.type() != FieldType.TIMESTAMP) {
       return getRawValue(field, FieldType.INT64);
     }
+    long[] millis = field.input() == input ? plainMillis[field.column()] : null;
+    return millis != null ? millis[invocation.row] : checkAndGetMillis(field);
+  }
+
+  private long checkAndGetMillis(InputField field) {
     long time = getRawValue(field, FieldType.TIMESTAMP);
     return Timestamps.toMillis(getColumn(field.column()).type(), time);
+  }
+
+  /** Returns a column in milliseconds, and keeps it for {@link #getLong}. */
+  Column convertToMillis(int index) {
+    Column millis = Timestamps.roundToMillis(getColumn(index), rows.getRowCount(), arena);
+    plainMillis[index] = millis.nulls() == null ? millis.values() : null;
+    return millis;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.sealflow.operators.expression;
 
+import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -101,7 +102,7 @@ public final class RadixSorter {
     int nextKey = keyIndex + 1;
     boolean isSorted = false;
     if (to - from > INSERTION_SORT_LIMIT) {
-      long maxKey = subtractMinimum(keys, from, to);
+      long maxKey = tryScaleKeys(from, to, subtractMinimum(keys, from, to));
       while (getBitCount(maxKey) < getDigitBits(to - from)
           && nextKey < orderKeys.size()
           && getColumn(nextKey).nulls() == null) {
@@ -122,6 +123,20 @@ public final class RadixSorter {
       sortByInsertion(from, to);
     }
     sortTies(from, to, nextKey);
+  }
+
+  /**
+   * Returns the greatest key, after dividing all by 1000 if that is exact. Whole milliseconds in a
+   * column of microseconds would otherwise seem too distinct to be packed with the next key.
+   */
+  private long tryScaleKeys(int from, int to, long maxKey) {
+    if (maxKey <= 0
+        || maxKey % Timestamps.MICROS_PER_MILLI != 0
+        || !Timestamps.tryDivideToMillis(keys, spareKeys, from, to)) {
+      return maxKey;
+    }
+    System.arraycopy(spareKeys, from, keys, from, to - from);
+    return maxKey / Timestamps.MICROS_PER_MILLI;
   }
 
   /** Loads values whose unsigned order is the order of the key. */
