@@ -106,7 +106,7 @@ public final class NodeAssembly {
             controllerIds,
             hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of(),
             journal == null ? List.of() : getOutputEnds(journal),
-            Runtime.getRuntime().maxMemory());
+            Runtime.getRuntime().maxMemory() / countProcessNodes());
     agent.setRepairCheck(this::isRepairing);
     startDataRoles();
     startBarrierReporter();
@@ -255,6 +255,11 @@ public final class NodeAssembly {
             () -> worker == null ? List.of() : worker.getBarrierStatuses(),
             () -> sequencer == null ? List.of() : sequencer.getPausedCuts(),
             () -> worker == null ? null : worker.createReshardingReport()));
+  }
+
+  private long countProcessNodes() {
+    return Math.max(
+        1, configuration.nodes().stream().filter(context.node()::sharesProcess).count());
   }
 
   private boolean hasRole(NodeRole role) {

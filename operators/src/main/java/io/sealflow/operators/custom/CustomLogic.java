@@ -306,7 +306,8 @@ final class CustomLogic implements OperatorLogic {
   private void processTimedRows(Rows rows, Slots slots) {
     int input = invocation.input;
     String timeField = context.getSignature().orderBy().getFirst().field();
-    Column times = invocation.record.convertToMillis(context.getInputSchema(input).requireIndex(timeField));
+    Column times =
+        invocation.record.convertToMillis(context.getInputSchema(input).requireIndex(timeField));
     boolean hasTimers = binding.hasTimers();
     boolean isWritable = isWriter[input];
     invocation.callback = Invocation.Callback.RECORD;

@@ -1,10 +1,10 @@
 package io.sealflow.operators.custom;
 
-import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.InputField;
 import io.sealflow.api.Values;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.Decimals;

@@ -1,9 +1,9 @@
 package io.sealflow.operators.expression;
 
-import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.Timestamps;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

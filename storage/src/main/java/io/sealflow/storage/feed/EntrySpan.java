@@ -108,8 +108,8 @@ final class EntrySpan {
   }
 
   /**
-   * Larger spans amortize the work for each stream. Beyond four times the size they delay appends by
-   * milliseconds, so they then grow more slowly.
+   * Larger spans amortize the work for each stream. Beyond four times the size they delay appends
+   * by milliseconds, so they then grow more slowly.
    */
   static int getSizeFactor(int shardCount, int streamCount) {
     int minFactor = Math.clamp(Math.ceilDiv(Math.max(shardCount, streamCount), 4), 1, 4);
