@@ -2,12 +2,16 @@ package io.sealflow.cli;
 
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.gateway.kafka.ExportOptions;
 import io.sealflow.gateway.kafka.ImportOptions;
 import io.sealflow.gateway.kafka.KafkaClients;
 import io.sealflow.gateway.kafka.KafkaExporter;
 import io.sealflow.gateway.kafka.KafkaImporter;
+import io.sealflow.gateway.registry.SchemaRegistry;
+import io.sealflow.gateway.registry.ValueFormat;
 import java.io.IOException;
 import java.io.Reader;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,21 +38,37 @@ final class KafkaCommand {
         description = "The brokers.")
     private String bootstrapServers;
 
-    @Option(names = "--topic", required = true, description = "The topic, with JSON values.")
+    @Option(names = "--topic", required = true, description = "The topic.")
     private String topic;
 
     @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
     private @Nullable Path propertiesFile;
 
-    KafkaClients createClients() throws IOException {
+    @Option(names = "--format", description = "Of the values: json (default), avro or protobuf.")
+    private ValueFormat.Encoding encoding = ValueFormat.Encoding.JSON;
+
+    @Option(names = "--schema-registry", paramLabel = "URL", description = "For avro and protobuf.")
+    private @Nullable URI registryUrl;
+
+    ValueFormat createFormat() throws IOException {
+      String userInfo = readProperties().getProperty("basic.auth.user.info");
+      return new ValueFormat(
+          encoding, registryUrl == null ? null : new SchemaRegistry(registryUrl, userInfo));
+    }
+
+    private Properties readProperties() throws IOException {
       Properties properties = new Properties();
       if (propertiesFile != null) {
         try (Reader reader = Files.newBufferedReader(propertiesFile)) {
           properties.load(reader);
         }
       }
+      return properties;
+    }
+
+    KafkaClients createClients() throws IOException {
       Map<String, String> values = new HashMap<>();
-      properties.forEach((key, value) -> values.put(key.toString(), value.toString()));
+      readProperties().forEach((key, value) -> values.put(key.toString(), value.toString()));
       values.put("bootstrap.servers", bootstrapServers);
       return new KafkaClients(values);
     }
@@ -89,12 +109,14 @@ final class KafkaCommand {
       throw new CommandException(ExitStatus.USAGE, "pass either --max-lateness or --no-seal");
     }
     String topic = topicOptions.topic;
+    ValueFormat format = topicOptions.createFormat();
     try (SealflowClient client = clusterOptions.connect()) {
       new KafkaImporter(
               client,
               topicOptions.createClients(),
               new ImportOptions(
                   topic,
+                  format,
                   deadLetterTopic != null ? deadLetterTopic : topic + ".dead-letter",
                   maxLateness,
                   allowsCompaction),
@@ -111,13 +133,19 @@ final class KafkaCommand {
               names = "--accept-missed-records",
               description = "Start a new export although the sink has deleted records.")
           boolean acceptsMissedRecords,
+      @Option(
+              names = "--key",
+              paramLabel = "FIELD",
+              description = "Its text is each record's key, which selects the partition.")
+          @Nullable String keyField,
       @Mixin TopicOptions topicOptions,
       @Mixin ClusterOptions clusterOptions)
       throws IOException, InterruptedException, ExecutionException {
+    ExportOptions options =
+        new ExportOptions(
+            sink, topicOptions.topic, topicOptions.createFormat(), keyField, acceptsMissedRecords);
     try (SealflowClient client = clusterOptions.connect()) {
-      new KafkaExporter(
-              client, topicOptions.createClients(), sink, topicOptions.topic, acceptsMissedRecords)
-          .run();
+      new KafkaExporter(client, topicOptions.createClients(), options).run();
     }
   }
 }

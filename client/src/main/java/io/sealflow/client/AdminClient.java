@@ -295,6 +295,11 @@ public final class AdminClient {
     return sendCall(new ActivityRequests.GetActivityHistory(), timeout);
   }
 
+  /** For connectors. A report that is lost is not repeated. */
+  public void reportDeadLetters(HealthRequests.ReportDeadLetters report) {
+    var unused = sendCall(report);
+  }
+
   public CompletableFuture<BlockedLogs> getBlockedLogs() {
     return sendCall(new GetBlockedLogs());
   }

@@ -37,6 +37,11 @@ public final class SinkBatch {
     return Timestamps.roundToMillis(schema);
   }
 
+  /** Returns the schema of {@link #getExactRows}. */
+  public Schema getExactSchema() {
+    return schema;
+  }
+
   public int getRowCount() {
     return rows.rowCount();
   }

@@ -1,6 +1,7 @@
 package io.sealflow.controller;
 
 import io.sealflow.controller.activity.ActivityService;
+import io.sealflow.controller.activity.DeadLetterService;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
 import io.sealflow.controller.cluster.ControllerSetService;
@@ -202,6 +203,7 @@ public final class ControllerRole implements AutoCloseable {
     new StorageAlarmService(leader);
     new StallService(leader, new SourceStalls(leader, progress));
     new ActivityService(leader, progress, shardReports);
+    new DeadLetterService(leader);
     new StatusService(
         leader, context.node().id(), () -> declaredNodes.get(), progress, shardReports);
     return report -> {

@@ -77,7 +77,7 @@ final class ChildProcess implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
-  private String readError() {
+  String readError() {
     return readFile(errorFile);
   }
 

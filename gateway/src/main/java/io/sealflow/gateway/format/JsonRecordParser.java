@@ -70,12 +70,16 @@ public final class JsonRecordParser {
       String decoded = UTF_8.newDecoder().decode(text).toString();
       parseRecord(decoded.startsWith("\uFEFF") ? decoded.substring(1) : decoded, line);
     } catch (CharacterCodingException _) {
-      assembler.failRecord("the record is not JSON in UTF-8");
-      assembler.endRecord(line);
+      rejectRecord("the record is not JSON in UTF-8", line);
     }
   }
 
-  void parseRecord(String text, long line) {
+  public void rejectRecord(String reason, long line) {
+    assembler.failRecord(reason);
+    assembler.endRecord(line);
+  }
+
+  public void parseRecord(String text, long line) {
     try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         assembler.failRecord("the record is not a JSON object");

@@ -41,14 +41,15 @@ final class ExportRouter {
     refreshLimit();
   }
 
-  ProducerRecord<byte[], byte[]> createRecord(int partition, byte[] value)
+  ProducerRecord<byte[], byte[]> createRecord(ExportEncoder.EncodedRecord record)
       throws InterruptedException, ExecutionException {
-    if (!isWithinLimit(value) && System.nanoTime() - refreshNanos >= 0) {
+    int byteCount = record.value().length + (record.key() == null ? 0 : record.key().length);
+    if (!isWithinLimit(byteCount) && System.nanoTime() - refreshNanos >= 0) {
       refreshLimit();
     }
-    if (isWithinLimit(value)) {
-      largestValueBytes = Math.max(largestValueBytes, value.length);
-      return new ProducerRecord<>(topic, partition, null, value);
+    if (isWithinLimit(byteCount)) {
+      largestValueBytes = Math.max(largestValueBytes, byteCount);
+      return new ProducerRecord<>(topic, record.partition(), record.key(), record.value());
     }
     if (!hasOversizedTopic) {
       new TopicCreator(kafka, topic).createLargeRecordTopic(oversizedTopic);
@@ -56,10 +57,10 @@ final class ExportRouter {
     }
     LOGGER.warn(
         "A record of {} bytes exceeds max.message.bytes of the topic '{}', and is written to '{}'",
-        value.length,
+        byteCount,
         topic,
         oversizedTopic);
-    return new ProducerRecord<>(oversizedTopic, 0, null, value);
+    return new ProducerRecord<>(oversizedTopic, 0, record.key(), record.value());
   }
 
   void beginTransaction() {
@@ -84,8 +85,8 @@ final class ExportRouter {
     return valueBytes + valueBytes / 6 + 2 * BATCH_OVERHEAD_BYTES;
   }
 
-  private boolean isWithinLimit(byte[] value) {
-    return value.length <= maxMessageBytes - BATCH_OVERHEAD_BYTES;
+  private boolean isWithinLimit(int byteCount) {
+    return byteCount <= maxMessageBytes - BATCH_OVERHEAD_BYTES;
   }
 
   private void refreshLimit() throws InterruptedException, ExecutionException {

@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.gateway.registry.ValueFormat;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ImportOptions(
     String topic,
+    ValueFormat format,
     String deadLetterTopic,
     @Nullable Duration maxLateness,
     boolean allowsCompaction) {}

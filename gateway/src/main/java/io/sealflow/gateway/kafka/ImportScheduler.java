@@ -96,7 +96,9 @@ record ImportScheduler(
   /** Sends one slice of each partition that has none outstanding, and collects the outcomes. */
   void sendSlices() throws InterruptedException, ExecutionException {
     Collection<PartitionImport> targets = imports.values();
-    targets.stream().filter(PartitionImport::canSendSlice).forEach(PartitionImport::sendSlice);
+    // Parsing takes most of an import's time, and partitions share no state.
+    targets.stream().filter(PartitionImport::canSendSlice).toList().parallelStream()
+        .forEach(PartitionImport::sendSlice);
     for (PartitionImport target : targets) {
       target.collectOutcomes();
     }

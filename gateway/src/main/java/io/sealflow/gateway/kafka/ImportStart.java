@@ -1,8 +1,9 @@
 package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.Producer;
-import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.gateway.registry.TopicValueParser;
+import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,6 +32,7 @@ final class ImportStart {
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
   private final String deadLetterTopic;
+  private final ValueFormat format;
   private final ExternalInput currentInput;
   private @Nullable Set<String> deadLetterOrigins;
 
@@ -39,8 +41,9 @@ final class ImportStart {
       TopicIdentity identity,
       Consumer<byte[], byte[]> reader,
       String source,
-      String deadLetterTopic) {
-    this.deadLetterTopic = deadLetterTopic;
+      ImportOptions options) {
+    deadLetterTopic = options.deadLetterTopic();
+    format = options.format();
     this.reader = reader;
     currentInput = identity.getExternalInput();
     var groupOffsets = new GroupOffsets(reader, new TopicPartition(deadLetterTopic, 0));
@@ -100,7 +103,8 @@ final class ImportStart {
     long toOffset = Math.min(endOffset, reader.endOffsets(partitions).getOrDefault(partition, 0L));
     AtomicLong rowCount = new AtomicLong();
     var parser =
-        new JsonRecordParser(
+        new TopicValueParser(
+            format,
             RecordInput.getInputSchema(producer.getSource()),
             rows ->
                 rowCount.addAndGet(
@@ -113,7 +117,7 @@ final class ImportStart {
       while (rowCount.get() == 0 && scanner.position(partition) < toOffset) {
         for (var record : scanner.poll(POLL_TIMEOUT)) {
           if (record.offset() < toOffset) {
-            parser.parseRecord(PartitionImport.getJsonText(record.value()), record.offset());
+            parser.parseValue(record.value(), record.offset());
           }
         }
         parser.flush();

@@ -5,12 +5,9 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
-import io.sealflow.gateway.format.JsonLinesWriter;
 import io.sealflow.protocol.control.ControlException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -31,20 +28,16 @@ public final class KafkaExporter {
   private final String sink;
   private final String topic;
   private final ExportPositions positions;
+  private final ExportOptions exportOptions;
   private final boolean acceptsMissedRecords;
 
-  /** Unless it {@code acceptsMissedRecords}, a new export fails if the sink has deleted records. */
-  public KafkaExporter(
-      SealflowClient client,
-      KafkaClients kafka,
-      String sink,
-      String topic,
-      boolean acceptsMissedRecords) {
-    this.acceptsMissedRecords = acceptsMissedRecords;
+  public KafkaExporter(SealflowClient client, KafkaClients kafka, ExportOptions exportOptions) {
     this.client = client;
     this.kafka = kafka;
-    this.sink = sink;
-    this.topic = topic;
+    this.exportOptions = exportOptions;
+    acceptsMissedRecords = exportOptions.acceptsMissedRecords();
+    sink = exportOptions.sink();
+    topic = exportOptions.topic();
     String exportId = String.join("-", "sealflow", client.getClusterId(), sink, topic);
     positions = new ExportPositions(kafka, topic + ".sealflow-cursor", exportId);
   }
@@ -54,10 +47,11 @@ public final class KafkaExporter {
     TopicCreator topics = new TopicCreator(kafka, topic);
     topics.createUserTopic();
     String policy = kafka.findTopicSetting(topic, TopicConfig.CLEANUP_POLICY_CONFIG).orElse("");
-    if (policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-      throw new IllegalArgumentException(
-          "the topic '%s' has cleanup.policy=%s, which needs keys, but exported records have none"
-              .formatted(topic, policy));
+    ExportEncoder encoder =
+        new ExportEncoder(exportOptions, policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    // A bad key is refused before a subscription starts to retain records.
+    try (SinkConsumer probe = client.openConsumer(ConsumerOptions.of(sink)).get()) {
+      encoder.checkKey(probe.getSchema());
     }
     positions.prepareTopic(topics);
     ExportRouter router = new ExportRouter(kafka, topic);
@@ -65,7 +59,7 @@ public final class KafkaExporter {
       // A new producer aborts the failed transaction of its predecessor.
       var producer = kafka.createProducer(positions.exportId(), "export:" + topic.length(), topic);
       try {
-        resumeExport(producer, router);
+        resumeExport(producer, router, encoder);
         return;
       } catch (KafkaException exception) {
         Throwable cause = KafkaClients.getRootCause(exception);
@@ -80,7 +74,8 @@ public final class KafkaExporter {
     }
   }
 
-  private void resumeExport(KafkaProducer<byte[], byte[]> producer, ExportRouter router)
+  private void resumeExport(
+      KafkaProducer<byte[], byte[]> producer, ExportRouter router, ExportEncoder encoder)
       throws IOException, InterruptedException, ExecutionException {
     var subscription =
         new ExportSubscription(client.getAdminClient(), sink, topic, kafka.getClusterId());
@@ -114,7 +109,7 @@ public final class KafkaExporter {
       var unused = producer.send(positions.createPartitionCountRecord(partitionCount));
       commitTransaction(producer, consumer.getCursor());
       consumer.commit(consumer.getCursor()).get();
-      exportRecords(producer, router, consumer, partitionCount);
+      exportRecords(producer, router, encoder, consumer, partitionCount);
     }
   }
 
@@ -157,6 +152,7 @@ public final class KafkaExporter {
   private void exportRecords(
       KafkaProducer<byte[], byte[]> producer,
       ExportRouter router,
+      ExportEncoder encoder,
       SinkConsumer consumer,
       int partitionCount)
       throws IOException, InterruptedException, ExecutionException {
@@ -168,7 +164,9 @@ public final class KafkaExporter {
         router.beginTransaction();
         long deadlineNanos = System.nanoTime() + TRANSACTION_DURATION.toNanos();
         while (batch != null) {
-          sendRecords(producer, router, batch, partitionCount);
+          for (ExportEncoder.EncodedRecord record : encoder.encodeBatch(batch, partitionCount)) {
+            var unused = producer.send(router.createRecord(record));
+          }
           long remainingNanos = deadlineNanos - System.nanoTime();
           batch = remainingNanos > 0 ? consumer.poll(Duration.ofNanos(remainingNanos)) : null;
         }
@@ -202,25 +200,5 @@ public final class KafkaExporter {
     var unused = producer.send(positions.createCursorRecord(cursor));
     // Fails if any record of the transaction has failed.
     producer.commitTransaction();
-  }
-
-  /** Sends all records of one shard to one partition, which keeps their order. */
-  private static void sendRecords(
-      KafkaProducer<byte[], byte[]> producer,
-      ExportRouter router,
-      SinkBatch batch,
-      int partitionCount)
-      throws IOException, InterruptedException, ExecutionException {
-    int partition = batch.getEntry().log().index() % partitionCount;
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    try (JsonLinesWriter writer = new JsonLinesWriter(line, batch.getSchema())) {
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        writer.writeRow(batch.getExactRows(), row);
-        writer.flush();
-        byte[] value = Arrays.copyOf(line.toByteArray(), line.size() - 1);
-        var unused = producer.send(router.createRecord(partition, value));
-        line.reset();
-      }
-    }
   }
 }

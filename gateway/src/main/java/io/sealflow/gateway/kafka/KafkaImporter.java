@@ -5,6 +5,7 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.control.ProducerRequests.ProducerDescription;
 import io.sealflow.protocol.log.SessionStart;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -27,10 +28,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Saves a topic's JSON records in a source exactly once. Each partition is one producer, and a
- * record's offset is its sequence number. Dead letters are written in one transaction with the
- * offsets from which a restart continues; records after those are retries and get their original
- * outcome.
+ * Saves a topic's records in a source exactly once. Each partition is one producer, and a record's
+ * offset is its sequence number. Dead letters are written in one transaction with the offsets from
+ * which a restart continues; records after those are retries and get their original outcome.
  */
 public final class KafkaImporter {
   private static final Duration COMMIT_PERIOD = Duration.ofSeconds(1);
@@ -98,6 +98,12 @@ public final class KafkaImporter {
       throws InterruptedException, ExecutionException {
     ImportScheduler scheduler = new ImportScheduler(reader, imports);
     long nextCommitNanos = System.nanoTime();
+    DeadLetterAlarm alarm =
+        new DeadLetterAlarm(
+            getSource(),
+            deadLetterTopic,
+            client.getAdminClient()::reportDeadLetters,
+            System.nanoTime());
     while (!Thread.interrupted()) {
       if (!deadLetters.isEmpty() || System.nanoTime() - nextCommitNanos >= 0) {
         identity.checkUnchanged();
@@ -110,6 +116,13 @@ public final class KafkaImporter {
       }
       compaction.checkGaps(scheduler.takeOffsetGaps());
       scheduler.sendSlices();
+      for (var deadLetter : deadLetters) {
+        byte[] reason = deadLetter.headers().lastHeader(PartitionImport.REASON_HEADER).value();
+        alarm.addDeadLetter(new String(reason, StandardCharsets.UTF_8));
+      }
+      alarm.checkShare(
+          imports.values().stream().mapToLong(PartitionImport::takeFinishedCount).sum(),
+          System.nanoTime());
     }
   }
 
@@ -123,7 +136,7 @@ public final class KafkaImporter {
             .toList();
     if (!added.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
-      ImportStart starts = new ImportStart(kafka, identity, reader, getSource(), deadLetterTopic);
+      ImportStart starts = new ImportStart(kafka, identity, reader, getSource(), importOptions);
       Map<TopicPartition, Producer> producers =
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
@@ -143,7 +156,12 @@ public final class KafkaImporter {
             imports.put(
                 partition,
                 new PartitionImport(
-                    producer, sealers.get(partition), start, deadLetterTopic, deadLetters::add));
+                    producer,
+                    sealers.get(partition),
+                    start,
+                    importOptions.format(),
+                    deadLetterTopic,
+                    deadLetters::add));
           });
       if (starts.hasCommittedOffsets()) {
         // Only now is it known that the sequence numbers of these names are offsets of this topic.

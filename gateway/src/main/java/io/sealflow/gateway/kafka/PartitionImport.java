@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sealflow.client.ConfirmedEventTime;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
-import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
 import io.sealflow.gateway.format.RecordInput;
+import io.sealflow.gateway.registry.TopicValueParser;
+import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,9 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionImport {
   static final String ORIGIN_HEADER = "sealflow-origin";
-
-  /** A zero byte and the id of a schema. */
-  private static final int REGISTRY_HEADER_BYTES = 5;
+  static final String REASON_HEADER = "sealflow-reason";
 
   /** For this long, the other partitions wait for the outcomes of a slice. */
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -47,10 +45,12 @@ final class PartitionImport {
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
   private final @Nullable PartitionSealer sealer;
   private final RecordSender sender;
-  private final JsonRecordParser parser;
+  private final TopicValueParser parser;
   private List<ConsumerRecord<byte[], byte[]>> records = List.of();
   private long[] offsets = {};
   private int sentCount;
+  private int sliceRecordCount;
+  private int finishedCount;
 
   /** The offsets without a record that polls have passed: the end of each range by its start. */
   private NavigableMap<Long, Long> offsetGaps = new TreeMap<>();
@@ -76,6 +76,7 @@ final class PartitionImport {
       Producer producer,
       @Nullable PartitionSealer sealer,
       OffsetAndMetadata start,
+      ValueFormat format,
       String deadLetterTopic,
       Consumer<ProducerRecord<byte[], byte[]>> deadLetters) {
     this.producer = producer;
@@ -96,7 +97,7 @@ final class PartitionImport {
             sealer == null ? producer::sendParsedBatch : sealer,
             1,
             (rejection, _) -> addDeadLetter(rejection));
-    parser = new JsonRecordParser(RecordInput.getInputSchema(producer.getSource()), sender);
+    parser = new TopicValueParser(format, RecordInput.getInputSchema(producer.getSource()), sender);
   }
 
   /** {@code nextPosition} is null if the poll has not advanced in this partition. */
@@ -178,8 +179,9 @@ final class PartitionImport {
   void sendSlice() {
     int sliceEnd = limitToRetries(findSliceEnd(offsets, sentCount));
     for (var record : records.subList(sentCount, sliceEnd)) {
-      parser.parseRecord(getJsonText(record.value()), record.offset());
+      parser.parseValue(record.value(), record.offset());
     }
+    sliceRecordCount = sliceEnd - sentCount;
     sentCount = sliceEnd;
     parser.flush();
     // A restart does not read committed records again, so their seal must precede the commit.
@@ -234,19 +236,19 @@ final class PartitionImport {
     jumpTime = sealer == null ? SealMap.OPEN : sealer.getJumpTime();
     sliceDeadLetters.forEach(deadLetters);
     sliceDeadLetters.clear();
+    finishedCount += sliceRecordCount;
+    sliceRecordCount = 0;
+  }
+
+  /** Returns how many records have got their outcome since the last call. */
+  int takeFinishedCount() {
+    int count = finishedCount;
+    finishedCount = 0;
+    return count;
   }
 
   void abort() {
     producer.abort();
-  }
-
-  /** Removes the header of Schema Registry's serializers. No JSON text starts with a zero byte. */
-  static ByteBuffer getJsonText(byte @Nullable [] value) {
-    if (value == null) {
-      return ByteBuffer.allocate(0);
-    }
-    boolean hasHeader = value.length > REGISTRY_HEADER_BYTES && value[0] == 0;
-    return ByteBuffer.wrap(value).position(hasHeader ? REGISTRY_HEADER_BYTES : 0);
   }
 
   static String formatOrigin(TopicPartition partition, long offset) {
@@ -269,7 +271,7 @@ final class PartitionImport {
         .headers()
         .add(ORIGIN_HEADER, origin.getBytes(UTF_8))
         .add("sealflow-code", rejection.code().getBytes(UTF_8))
-        .add("sealflow-reason", rejection.reason().getBytes(UTF_8));
+        .add(REASON_HEADER, rejection.reason().getBytes(UTF_8));
     sliceDeadLetters.add(deadLetter);
   }
 }

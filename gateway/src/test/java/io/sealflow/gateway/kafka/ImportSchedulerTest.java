@@ -9,6 +9,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.client.ConfirmedEventTime;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
+import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -286,6 +287,6 @@ class ImportSchedulerTest {
             producer,
             Duration.ofSeconds(5),
             () -> Instant.ofEpochMilli(START_MILLIS).plusSeconds(clockSeconds));
-    return new PartitionImport(producer, sealer, start, "dead", deadLetters::add);
+    return new PartitionImport(producer, sealer, start, ValueFormat.JSON, "dead", deadLetters::add);
   }
 }

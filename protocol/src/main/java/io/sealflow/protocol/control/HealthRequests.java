@@ -1,6 +1,7 @@
 package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
@@ -14,6 +15,17 @@ public final class HealthRequests implements MessageCatalog {
     @Override
     public Class<Problems> getReplyType() {
       return Problems.class;
+    }
+  }
+
+  /** Says that an import has sent a large share of its latest records to {@code topic}. */
+  @MessageType(id = 259, senders = Principal.Role.PRODUCER)
+  public record ReportDeadLetters(
+      String source, String topic, long deadLetterCount, long recordCount)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
     }
   }
 
@@ -33,6 +45,7 @@ public final class HealthRequests implements MessageCatalog {
       OUTDATED_RULES,
       RULE_UPGRADE,
       LAG,
+      DEAD_LETTERS,
       NODE_DOWN
     }
   }

@@ -1,0 +1,19 @@
+# Avro and Protobuf
+
+**Problem.** All 1,000 Avro records of a trial became dead letters, without a log line, and the cluster was "healthy".
+
+| Decision | Options | Reason |
+|---|---|---|
+| Decoding | A second set of field rules on decoded values; **writing JSON for the existing parser** | Paths, optional fields, misspellings, time formats and decimals stay in one place, and a record has the same digest in every format. It costs a second pass |
+| The Avro reader | `GenericDatumReader`; **a walk over `BinaryDecoder`** | The library allocates any length that a value claims, and an array of a billion nulls takes five bytes. Either would end the import at the same record after every restart |
+| The Protobuf parser | The registry's `format=serialized`; a `protoc` binary; **Wire's parser** | Not every registry has that format, and `protoc` is native. Wire adds 6 MB with Kotlin and Guava, and two of its classes are in a package named `internal` |
+| The registry client | Confluent's; **the JDK's `HttpClient`** | Confluent's is not on Maven Central, and three calls suffice |
+
+Only the registry's own "schema not found" makes a dead letter, and only the second time. A refused connection or a status of 500 or more waits. Any other answer, such as the 404 of a wrong URL or a 401, stops the import, because it would refuse every record.
+So does a schema that cannot be compiled: its records are valid.
+
+An export derives each schema from the subject's latest one. With the sink's own types alone, an added required Avro field would be refused by a registry's default compatibility, and a removed Protobuf field would renumber the rest.
+
+**A wrong first version** declared timestamps in milliseconds and wrote microseconds, because `SinkBatch.getSchema` is that of the rounded rows. The round trip in `KafkaFormatTest` showed the year 57971.
+
+The tests use a mock registry. No real one has been tried.
