@@ -125,6 +125,9 @@ final class SimulatedLoop implements EventLoop {
 
   void runTask(Runnable task) {
     simulation.traceTask(process);
+    if (process.getTaskCostNanos() > 0) {
+      consumeCpu(process.getTaskCostNanos());
+    }
     try {
       task.run();
     } catch (SimulatedDisk.InjectedFault fault) {

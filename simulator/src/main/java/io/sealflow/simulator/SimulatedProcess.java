@@ -15,6 +15,7 @@ public abstract class SimulatedProcess {
   private @Nullable SimulatedEndpoint endpoint;
   private long clockSkewMillis;
   private long cpuNanos;
+  private long taskCostNanos;
   private double cpuSpeed = 1;
 
   SimulatedProcess(Simulation simulation, int address, Principal principal) {
@@ -78,6 +79,15 @@ public abstract class SimulatedProcess {
   /** Sets the speed of this machine, as a multiple of the normal one. */
   public final void setCpuSpeed(double speed) {
     cpuSpeed = speed;
+  }
+
+  /** Makes every task take {@code cost}, as on a machine whose processor is withheld. */
+  public final void setTaskCost(Duration cost) {
+    taskCostNanos = cost.toNanos();
+  }
+
+  final long getTaskCostNanos() {
+    return taskCostNanos;
   }
 
   /** Sets the offset of this machine's wall clock from true time. */

@@ -62,6 +62,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--groups", description = "Add producer groups and up to 31 leases.")
   private boolean hasGroups;
 
+  @Option(names = "--slow-nodes", description = "As --groups, with slow nodes and bursts.")
+  private boolean hasSlowNodes;
+
   @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
   private boolean hasLookups;
 
@@ -77,13 +80,13 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    if (Stream.of(replaces, reshards, hasPoisonRecords, hasGroups, hasLookups)
+    if (Stream.of(replaces, reshards, hasPoisonRecords, hasGroups, hasSlowNodes, hasLookups)
             .filter(isSet -> isSet)
             .count()
         > 1) {
       throw new CommandException(
           ExitStatus.USAGE,
-          "--groups, --lookups, --replace, --reshard and --poison exclude each other");
+          "--groups, --lookups, --replace, --reshard, --poison and --slow-nodes exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -136,6 +139,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (reshards) {
       return SeedRunner.Scenario.RESHARDINGS;
+    }
+    if (hasSlowNodes) {
+      return SeedRunner.Scenario.SLOW_NODES;
     }
     if (hasGroups) {
       return SeedRunner.Scenario.GROUPS;

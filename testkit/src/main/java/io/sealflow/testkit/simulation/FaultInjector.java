@@ -178,7 +178,7 @@ final class FaultInjector {
       case SLOW_DISK -> {
         SimulatedDisk disk = pickDisk();
         disk.setSyncLatency(Duration.ofMillis(5), Duration.ofMillis(random.nextInt(10, 800)));
-        yield () -> disk.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(2));
+        yield () -> restoreSyncLatency(disk);
       }
       case PAUSE -> {
         SimulatedProcess process = pickProcess();
@@ -204,6 +204,10 @@ final class FaultInjector {
           workload.beginFault(kind);
       default -> beginNetworkFault(kind);
     };
+  }
+
+  static void restoreSyncLatency(SimulatedDisk disk) {
+    disk.setSyncLatency(Duration.ofNanos(100_000), Duration.ofMillis(2));
   }
 
   private Runnable beginNetworkFault(Fault kind) {

@@ -42,9 +42,10 @@ final class GroupScenario {
   }
 
   /** Returns the count of each injected fault, or throws if a promise is broken. */
-  Map<Fault, Long> runScenario() {
+  Map<Fault, Long> runScenario(boolean hasSlowNodes) {
     run.startPipeline();
-    long lastEndNanos = scheduleLeases();
+    long lastEndNanos =
+ Math.max(scheduleLeases(), hasSlowNodes ? new SlowNodeInjector(simulation, run.getWorkload()).scheduleFaults() : 0);
     run.runFaultRound(false);
     run.waitUntil("the end of the leases", () -> simulation.getElapsedNanos() > lastEndNanos);
     run.waitUntil("the expiry of the ended leases", () -> !hasEndedLeaseAsMember());

@@ -38,6 +38,8 @@ public final class SeedRunner {
     POISON_RECORDS,
     /** See {@link GroupScenario}. */
     GROUPS,
+    /** The same, with the faults of {@link SlowNodeInjector}. */
+    SLOW_NODES,
     /** See {@link LookupScenario}. */
     LOOKUPS
   }
@@ -72,9 +74,9 @@ public final class SeedRunner {
                     .runScenario();
             case POISON_RECORDS -> new PoisonScenario(simulation, pipelines, variant).runScenario();
             case LOOKUPS -> new LookupScenario(simulation, pipelines, variant).runScenario();
-            case GROUPS ->
+            case GROUPS, SLOW_NODES ->
                 new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant))
-                    .runScenario();
+                    .runScenario(kind == Scenario.SLOW_NODES);
             case REPLACEMENTS, RESHARDINGS -> {
               boolean reshards = kind == Scenario.RESHARDINGS;
               ReplacementScenario scenario =

@@ -153,6 +153,15 @@ final class Workload {
     return () -> {};
   }
 
+  /** Gives every running producer {@code operationCount} further operations at once. */
+  void generateBurst(int operationCount) {
+    for (ProducerHost producer : producers) {
+      for (int count = 0; count < operationCount && isGenerating && producer.isStarted(); count++) {
+        producer.getInput().generateOperation(random, getEventTimeMillis(), burstRowCount);
+      }
+    }
+  }
+
   boolean hasPendingOperatorCall() {
     return operatorCalls.stream().anyMatch(call -> !call.isDone());
   }

@@ -1,8 +1,7 @@
 package io.sealflow.testkit.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.simulator.Simulation;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,12 +15,12 @@ class GroupSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void groupsAndLeasesKeepAllPromisesUnderFaults(long seed) {
-    Simulation simulation = new Simulation(seed);
-    PipelineCache pipelines = new PipelineCache();
-    SimulatedPipeline pipeline =
-        pipelines.getPipeline(SimulatedPipeline.Variant.draw(simulation.getRandom()));
+    assertThat(new SeedRunner(false).runSeed(seed, SeedRunner.Scenario.GROUPS).failure()).isNull();
+  }
 
-    assertThatNoException()
-        .isThrownBy(new GroupScenario(simulation, pipelines, pipeline)::runScenario);
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void slowNodesAndBurstsBreakNoPromise(long seed) {
+    assertThat(new SeedRunner(false).runSeed(seed, SeedRunner.Scenario.SLOW_NODES).failure()).isNull();
   }
 }
