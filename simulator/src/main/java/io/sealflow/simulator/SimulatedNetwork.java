@@ -92,9 +92,13 @@ public final class SimulatedNetwork {
     getLink(senderAddress, receiverAddress).extraDelayNanos = delay.toNanos();
   }
 
-  /** Limits the bandwidth in one direction, unless it is {@link Long#MAX_VALUE}. Each message then has a frame of its own. */
+  /**
+   * Limits the bandwidth in one direction, unless it is {@link Long#MAX_VALUE}. Each message then
+   * has a frame of its own.
+   */
   public void setBandwidth(int senderAddress, int receiverAddress, long bytesPerSecond) {
-    getLink(senderAddress, receiverAddress).nanosPerByte = bytesPerSecond == Long.MAX_VALUE ? 0 : 1e9 / bytesPerSecond;
+    getLink(senderAddress, receiverAddress).nanosPerByte =
+        bytesPerSecond == Long.MAX_VALUE ? 0 : 1e9 / bytesPerSecond;
   }
 
   /** Drops all messages from and to {@code address}. */

@@ -1,6 +1,7 @@
 package io.sealflow.controller.leader;
 
 import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.controller.store.TransactionBatcher;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
@@ -45,6 +46,9 @@ public interface LeaderContext {
   Metrics getMetrics();
 
   MetadataStore getStore();
+
+  /** Returns the way to commit changes of single logs, of which there can be thousands at once. */
+  TransactionBatcher getBatcher();
 
   ProblemRegistry getProblems();
 

@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.MetadataStateMachine;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.controller.store.TransactionBatcher;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.env.EventLoop;
@@ -38,6 +39,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final NodeOutages outages;
   private final RegisteredDependencies dependencies = new RegisteredDependencies();
   private final CallDispatcher dispatcher;
+  private final TransactionBatcher batcher;
   private final ProblemRegistry problems = new ProblemRegistry();
   private final Map<Long, Consumer<Boolean>> commitListeners = new HashMap<>();
   private final List<Consumer<MetadataChange>> metadataListeners = new ArrayList<>();
@@ -50,6 +52,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     this.network = network;
     this.loop = new TermEventLoop(loop);
     dispatcher = new CallDispatcher(loop.getRandom().nextLong() | 1, metadata, this.loop);
+    batcher = new TransactionBatcher(this, this.loop);
     loads = new NodeLoads(loop);
     outages = new NodeOutages(loop);
     outages.updateNodes(metadata.getNodes());
@@ -95,6 +98,11 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   @Override
   public MetadataStore getStore() {
     return this;
+  }
+
+  @Override
+  public TransactionBatcher getBatcher() {
+    return batcher;
   }
 
   @Override

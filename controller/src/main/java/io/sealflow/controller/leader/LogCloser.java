@@ -11,4 +11,7 @@ public interface LogCloser {
 
   /** Fences and recovers the writer of {@code log}, if any, so that its record becomes CLOSED. */
   void closeLog(LogId log);
+
+  /** Returns whether the writer of {@code log} waits for this leader, or has just been answered. */
+  boolean isWriterWaiting(LogId log);
 }

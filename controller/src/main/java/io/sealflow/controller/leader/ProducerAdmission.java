@@ -18,6 +18,9 @@ public interface ProducerAdmission {
    */
   void admitProducer(JoinSource join, Consumer<ProducerRecord> onMember);
 
+  /** Returns whether {@code producer} is a member; throws if the source is unknown. */
+  boolean isMember(String source, String producer);
+
   /** Throws a {@link ControlException} if {@code producer} is no member or is being removed. */
   void requireMembership(String source, String producer);
 

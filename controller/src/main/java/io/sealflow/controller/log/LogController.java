@@ -48,6 +48,12 @@ final class LogController {
   private static final int MAX_WAITING_CALLS = 64;
   private static final Duration COMMIT_POLL_DELAY = Duration.ofMillis(50);
 
+  /**
+   * The time in which an answered writer reaches its replicas, and they report that. It is shorter
+   * than the silence that starts a recovery, so a writer that reaches only the leader expires.
+   */
+  private static final Duration ANSWER_GRACE_PERIOD = Duration.ofMillis(1500);
+
   private record Release(LogRequests.ReleaseLog request, IncomingCall<Done> call) {
     boolean concernsOpenSegment(WrittenLog log) {
       Segment open = log.getOpenSegment();
@@ -73,6 +79,7 @@ final class LogController {
 
   private boolean committing;
   private boolean hasNewRecord;
+  private long answerGraceEndNanos = Long.MIN_VALUE;
 
   /** The latest epoch whose writer is to be fenced. */
   private long epochToClose;
@@ -121,6 +128,10 @@ final class LogController {
     } else {
       call.reply(new Done());
     }
+  }
+
+  boolean isWriterWaiting() {
+    return !waitingCalls.isEmpty() || context.getLoop().getMonotonicNanos() < answerGraceEndNanos;
   }
 
   OpenSegmentMonitor getMonitor() {
@@ -243,9 +254,10 @@ final class LogController {
       }
     }
     context
-        .getStore()
+        .getBatcher()
         .commit(
             transaction,
+            next.baseState().estimateBytes(),
             committed -> {
               committing = false;
               hasNewRecord = true;
@@ -299,9 +311,11 @@ final class LogController {
       return;
     }
     WrittenLog log = getRecord();
-    waitingCalls.removeIf(
+    if (waitingCalls.removeIf(
         waiting ->
-            waiting.answerIfDecided(log, context.getMetadata(), monitor, getAwaitedOffset()));
+            waiting.answerIfDecided(log, context.getMetadata(), monitor, getAwaitedOffset()))) {
+      answerGraceEndNanos = context.getLoop().getMonotonicNanos() + ANSWER_GRACE_PERIOD.toNanos();
+    }
     if (release != null && !release.concernsOpenSegment(log)) {
       release.call.reply(new Done());
       release = null;

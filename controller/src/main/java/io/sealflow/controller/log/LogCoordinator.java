@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of written logs: opens, rolls, recovers, repairs and balances them. */
@@ -47,6 +48,7 @@ public final class LogCoordinator implements LogCloser {
   private final RecordSendLimiter sendLimiter;
   private final SegmentMover mover;
   private final LogBalancer balancer;
+  private final JoinLimiter joinLimiter;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
 
   private long nextOptionalRollNanos = Long.MIN_VALUE;
@@ -60,6 +62,7 @@ public final class LogCoordinator implements LogCloser {
     selector = new ReplicaSelector(context);
     sendLimiter = new RecordSendLimiter(context.getLoop());
     balancer = new LogBalancer(context, selector, controllers);
+    joinLimiter = new JoinLimiter(context);
     mover = new SegmentMover(context, selector);
     for (WrittenLog log : metadata.getWrittenLogs()) {
       selector.recordAssignment(log);
@@ -77,13 +80,22 @@ public final class LogCoordinator implements LogCloser {
         .getLoop()
         .scheduleRepeating(
             TICK_PERIOD,
-            () -> List.copyOf(controllers.values()).forEach(LogController::handleTick));
+            () -> {
+              joinLimiter.startJoins();
+              List.copyOf(controllers.values()).forEach(LogController::handleTick);
+            });
     context.getLoop().scheduleRepeating(MAINTENANCE_PERIOD, this::runMaintenance);
   }
 
   @Override
   public void closeLog(LogId log) {
     getController(log).closeLog();
+  }
+
+  @Override
+  public boolean isWriterWaiting(LogId log) {
+    LogController controller = controllers.get(log);
+    return controller != null && controller.isWriterWaiting();
   }
 
   private void setHandlers() {
@@ -184,6 +196,15 @@ public final class LogCoordinator implements LogCloser {
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    if (admission.isMember(request.source(), request.producer())) {
+      joinSource(request, call, _ -> {});
+    } else {
+      joinLimiter.submitJoin(call, permit -> joinSource(request, call, permit::awaitOpening));
+    }
+  }
+
+  private void joinSource(
+      LogRequests.JoinSource request, IncomingCall<LogDescription> call, Consumer<LogId> onJoined) {
     checkOwner(request.source(), request.producer(), request.owner());
     if (refuseOutdatedJoin(request, call)) {
       return;
@@ -197,6 +218,7 @@ public final class LogCoordinator implements LogCloser {
           if (!refuseOutdatedJoin(request, call)) {
             SessionToken token =
                 SessionTokens.issueToken(request, metadata, context.getLoop().getRandom());
+            onJoined.accept(producer.getLog());
             call.reply(describeLog(producer.getLog(), token));
           }
         });

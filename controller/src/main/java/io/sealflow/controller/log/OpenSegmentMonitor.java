@@ -45,6 +45,9 @@ final class OpenSegmentMonitor {
   /** The version of the selector with which no better replicas were found, or 0. */
   private long checkedVersion;
 
+  /** Whether that result depends neither on the time nor on a load. */
+  private boolean isCheckLasting;
+
   OpenSegmentMonitor(LeaderContext context, ReplicaSelector selector, LogId id) {
     this.context = context;
     this.selector = selector;
@@ -110,7 +113,10 @@ final class OpenSegmentMonitor {
 
   /** Returns whether no better replicas were found among the nodes as they were last read. */
   boolean isChecked() {
-    return checkedVersion == selector.getVersion();
+    return checkedVersion == selector.getVersion()
+        || (isCheckLasting
+            && checkedVersion > 0
+            && checkedVersion >= selector.getNodeChangeVersion());
   }
 
   boolean isRollPending() {
@@ -124,6 +130,7 @@ final class OpenSegmentMonitor {
         || checkedVersion == selector.getVersion()
         || selectNextReplicas(open, List.of()).equals(open.replicas())) {
       checkedVersion = selector.getVersion();
+      isCheckLasting = open == null || selector.isIdeal(open);
       moves.clear();
       rollAdvisedNanos = null;
       return RollStatus.NONE;

@@ -46,6 +46,7 @@ final class ReplicaSelector {
   private int processCount;
   private int liveCount;
   private long version;
+  private long nodeChangeVersion;
 
   ReplicaSelector(LeaderContext context) {
     metadata = context.getMetadata();
@@ -57,9 +58,11 @@ final class ReplicaSelector {
   /** Reads the nodes' states and loads again. */
   void refreshNodes() {
     version++;
+    List<NodeRecord> previousNodes = ingestNodes;
     ingestNodes = metadata.getNodes().stream().filter(n -> n.hasRole(NodeRole.INGEST)).toList();
     processCount = NodeRecord.countProcesses(ingestNodes);
     liveCount = NodeRecord.countProcesses(ingestNodes.stream().filter(NodeRecord::live).toList());
+    nodeChangeVersion = ingestNodes.equals(previousNodes) ? nodeChangeVersion : version;
     overloadedNodes =
         ingestNodes.stream()
             .map(node -> node.spec().id())
@@ -70,6 +73,11 @@ final class ReplicaSelector {
   /** Returns a number that changes with {@link #refreshNodes}. */
   long getVersion() {
     return version;
+  }
+
+  /** Returns the version at which the record of an ingest node last changed. */
+  long getNodeChangeVersion() {
+    return nodeChangeVersion;
   }
 
   /** Counts the open segment of {@code log} toward the load of its nodes. */
@@ -185,7 +193,8 @@ final class ReplicaSelector {
     return replica.isVoter() && replica.equals(getReplica(replica.nodeId()));
   }
 
-  private boolean isIdeal(Segment segment) {
+  /** Returns whether no replica is better until the record of a node changes. */
+  boolean isIdeal(Segment segment) {
     return isAvailable(segment) && countZones(segment.getNodeIds()) == REPLICA_COUNT;
   }
 

@@ -53,6 +53,12 @@ public final class ProducerMembership implements ProducerAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMembership.class);
   private static final int MAX_MEMBER_COUNT = 65_536;
 
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** A transaction reads all names, however few it changes. That takes a tenth of the leader. */
+  private static final int INTERVAL_PER_COST = 10;
+
   private record Name(int source, String producer) {}
 
   private final LeaderContext context;
@@ -63,6 +69,7 @@ public final class ProducerMembership implements ProducerAdmission {
   private final Throttle throttle;
   private final LogCloser logCloser;
   private boolean isCommitting;
+  private long costNanos;
   private int pendingDeclarationCount;
   private Predicate<Source> isAdmissionDelayed = _ -> false;
   private Runnable commitListener = () -> {};
@@ -72,7 +79,7 @@ public final class ProducerMembership implements ProducerAdmission {
     this.context = context;
     this.progress = progress;
     metadata = context.getMetadata();
-    throttle = new Throttle(context.getLoop(), Duration.ofMillis(20), this::processRequests);
+    throttle = new Throttle(context.getLoop(), this::getIntervalNanos, this::processRequests);
     context.setCallHandler(SetMembership.class, this::setMembership);
     context.setCallHandler(RemoveObsoleteProducers.class, this::removeObsoleteProducers);
     context.setCallHandler(WithdrawJoin.class, this::withdrawJoin);
@@ -193,6 +200,12 @@ public final class ProducerMembership implements ProducerAdmission {
       }
     }
     addRequest(name, request);
+  }
+
+  @Override
+  public boolean isMember(String source, String producer) {
+    ProducerEntry entry = progress.findSource(source).findProducer(producer);
+    return entry != null && entry.record.isMember();
   }
 
   @Override
@@ -365,16 +378,26 @@ public final class ProducerMembership implements ProducerAdmission {
     throttle.requestRun();
   }
 
+  private long getIntervalNanos() {
+    return Math.clamp(INTERVAL_PER_COST * costNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+  }
+
+  private void completeAllRequests() {
+    List.copyOf(requests.keySet()).forEach(this::completeRequests);
+  }
+
   private void processRequests() {
     if (isCommitting) {
       return;
     }
-    List.copyOf(requests.keySet()).forEach(this::completeRequests);
+    completeAllRequests();
+    long startNanos = context.getLoop().getMonotonicNanos();
     Transaction transaction = context.getStore().beginTransaction();
     List<LogId> openLogs = new ArrayList<>();
     for (SourceProgress source : progress.getSources()) {
       addChanges(source, transaction, openLogs);
     }
+    costNanos = context.getLoop().getMonotonicNanos() - startNanos;
     if (!transaction.isEmpty()) {
       isCommitting = true;
       context
@@ -388,7 +411,12 @@ public final class ProducerMembership implements ProducerAdmission {
                   processRequests();
                 }
                 commitListener.run();
-                processRequests();
+                if (!isCommitting) {
+                  completeAllRequests();
+                }
+                if (!requests.isEmpty()) {
+                  throttle.requestRun();
+                }
               });
     }
     openLogs.forEach(logCloser::closeLog);

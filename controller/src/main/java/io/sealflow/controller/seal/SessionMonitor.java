@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 /**
  * Expires the members that no ingest node has heard from for the timeout of their group or lease.
  * While most members are silent the fault is presumed to be in the cluster, and no timeout runs.
+ * Nor does a member expire while it waits for the leader.
  */
 public final class SessionMonitor {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
@@ -97,6 +98,7 @@ public final class SessionMonitor {
       if (isPaused
           || !isSilent.test(member)
           || member.isFinished()
+          || membership.getLogCloser().isWriterWaiting(member.record.getLog())
           || !source.getGroups().canExpire(member.record)
           || unstartedImports.contains(member.record.name())) {
         membership.cancelExpiry(member.record);

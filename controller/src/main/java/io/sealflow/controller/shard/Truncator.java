@@ -285,9 +285,11 @@ public final class Truncator {
                 log.baseOffset(),
                 log.baseState());
         context
-            .getStore()
+            .getBatcher()
             .commit(
-                context.getStore().beginTransaction().put(new WrittenLogRecord(trimmed)), _ -> {});
+                context.getStore().beginTransaction().put(new WrittenLogRecord(trimmed)),
+                log.baseState().estimateBytes(),
+                _ -> {});
       }
     }
   }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,30 @@ public final class Transaction {
   /** Returns whether the transaction changes nothing. */
   public boolean isEmpty() {
     return puts.isEmpty() && deletes.isEmpty() && step == null && trimmedStep == 0;
+  }
+
+  /** Returns whether every required record is still unchanged. */
+  boolean isCurrent() {
+    return conditions.values().stream()
+        .allMatch(condition -> metadata.getRecordVersion(condition.key()) == condition.version());
+  }
+
+  boolean requiresAnyOf(Set<RecordKey> keys) {
+    return conditions.keySet().stream().anyMatch(keys::contains);
+  }
+
+  List<RecordKey> getWrittenKeys() {
+    return Stream.concat(puts.stream().map(MetadataRecord::getKey), deletes.stream()).toList();
+  }
+
+  /** Adds the conditions and the records of {@code other}, which must not concern steps. */
+  void addTransaction(Transaction other) {
+    if (other.expectedLastStep != Command.ANY_STEP || other.trimmedStep != 0) {
+      throw new IllegalArgumentException("a transaction that concerns steps cannot be merged");
+    }
+    conditions.putAll(other.conditions);
+    puts.addAll(other.puts);
+    deletes.addAll(other.deletes);
   }
 
   Command toCommand(long commandId) {

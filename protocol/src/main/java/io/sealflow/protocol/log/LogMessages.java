@@ -61,7 +61,10 @@ public final class LogMessages implements MessageCatalog {
     RESTARTED,
     /** The writer is not authorized, or an entry violates the schema or the log's marks. */
     INVALID,
-    /** Bytes of the writer's process are arriving, but no append. It acknowledges nothing. */
+    /**
+     * The replica is alive, and waits for the rest of a frame or for its disk. It acknowledges
+     * nothing.
+     */
     RECEIVING
   }
 

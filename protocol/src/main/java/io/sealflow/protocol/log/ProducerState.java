@@ -155,6 +155,11 @@ public record ProducerState(
         + recentDigests.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
   }
 
+  /** Returns about the size of the parts that can be large. */
+  public long estimateBytes() {
+    return marks.getEncodedBytes() + getDigestBytes();
+  }
+
   /** Returns this state with the digests of only the first events. */
   public ProducerState truncateDigests() {
     return withDigests(

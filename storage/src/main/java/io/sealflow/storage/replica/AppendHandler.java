@@ -7,6 +7,7 @@ import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.log.EntrySizes;
@@ -36,6 +37,16 @@ final class AppendHandler {
   private static final long MAX_DEFERRED_BYTES = 16 << 20;
   private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** More silent writers than this suggest a stalled client or a fault of the network. */
+  private static final int MAX_INDEPENDENT_SILENCE_COUNT = 100;
+
+  /** Thousands of recoveries would prolong such a silence, so they wait until it has lasted. */
+  private static final long MASS_SILENCE_NANOS = Duration.ofSeconds(6).toNanos();
+
+  /** A disk that takes longer for one sync has stalled, and its writers look for another node. */
+  private static final long MAX_SLOW_SYNC_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final int APPEND_OVERHEAD_BYTES = 128;
 
   /** Above the interval of a writer's heartbeats. */
@@ -85,6 +96,10 @@ final class AppendHandler {
   private final LogMap<WriterSession> sessions = new LogMap<>();
   private final ArrayDeque<DeferredAppend> deferredAppends = new ArrayDeque<>();
   private final List<WriterSession> unacknowledgedSessions = new ArrayList<>();
+
+  /** When each sync that has not completed was requested. */
+  private final ArrayDeque<Long> syncStartNanos = new ArrayDeque<>();
+
   private final DoubleConsumer syncWaitHistogram;
   private long deferredBytes;
   private long entryCount;
@@ -195,26 +210,52 @@ final class AppendHandler {
         session.lastTransferPosition = position;
         session.lastContactNanos = nowNanos;
         session.silentSinceNanos = nowNanos;
-        outbox.add(
-            peer,
-            new Acknowledgement(
-                session.replica.log,
-                session.peerWriterId,
-                tail.segmentNumber,
-                AppendStatus.RECEIVING,
-                0,
-                false,
-                false,
-                ""),
-            0);
+        confirmLiveness(session, peer, tail);
       }
     }
+  }
+
+  /**
+   * Tells the writers that wait for a slow sync that this replica is alive. Under overload all
+   * disks are slow, and writers that left them would write their windows again.
+   */
+  void checkSyncs() {
+    long nowNanos = context.loop().getMonotonicNanos();
+    long waitNanos = syncStartNanos.isEmpty() ? 0 : nowNanos - syncStartNanos.element();
+    if (waitNanos < MIN_TRANSFER_NANOS || waitNanos > MAX_SLOW_SYNC_NANOS) {
+      return;
+    }
+    for (WriterSession session : sessions.getValues()) {
+      SegmentTail tail = session.replica.getTail();
+      if (session.peer != null
+          && tail != null
+          && !isFenced(session)
+          && !hasRestarted(tail)
+          && nowNanos - session.lastContactNanos < SILENCE_NANOS) {
+        confirmLiveness(session, session.peer, tail);
+      }
+    }
+  }
+
+  private void confirmLiveness(WriterSession session, Peer peer, SegmentTail tail) {
+    outbox.add(
+        peer,
+        new Acknowledgement(
+            session.replica.log,
+            session.peerWriterId,
+            tail.segmentNumber,
+            AppendStatus.RECEIVING,
+            0,
+            false,
+            false,
+            ""),
+        0);
   }
 
   /** Returns the open segments whose writers have sent nothing for several heartbeats. */
   List<SegmentId> findSilentSegments() {
     long nowNanos = context.loop().getMonotonicNanos();
-    List<SegmentId> silent = new ArrayList<>();
+    List<WriterSession> silent = new ArrayList<>();
     for (WriterSession session : sessions.getValues()) {
       SegmentTail tail = session.replica.getTail();
       if (tail == null || !session.replica.isOpen()) {
@@ -224,10 +265,17 @@ final class AppendHandler {
         session.segmentNumber = tail.segmentNumber;
         session.silentSinceNanos = nowNanos;
       } else if (nowNanos - session.silentSinceNanos >= SILENCE_NANOS) {
-        silent.add(new SegmentId(session.replica.log, session.segmentNumber));
+        silent.add(session);
       }
     }
-    return silent;
+    return silent.stream()
+        .filter(
+            session ->
+                silent.size() <= MAX_INDEPENDENT_SILENCE_COUNT
+                    || session.replica.log.group().kind() != LogGroup.Kind.SOURCE
+                    || nowNanos - session.silentSinceNanos >= MASS_SILENCE_NANOS)
+        .map(session -> new SegmentId(session.replica.log, session.segmentNumber))
+        .toList();
   }
 
   private void handleAppends(Peer peer, LogMessages.Appends message) {
@@ -393,10 +441,12 @@ final class AppendHandler {
       }
     }
     unacknowledgedSessions.clear();
+    syncStartNanos.add(startNanos);
     journal.sync(() -> sendAcknowledgements(pending, startNanos));
   }
 
   private void sendAcknowledgements(List<PendingAcknowledgement> pending, long startNanos) {
+    syncStartNanos.remove();
     acknowledgementCount += pending.size();
     long waitNanos = context.loop().getMonotonicNanos() - startNanos;
     acknowledgementNanos += pending.size() * waitNanos;

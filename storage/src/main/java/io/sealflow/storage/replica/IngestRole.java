@@ -85,6 +85,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
     context.loop().scheduleRepeating(TRANSFER_CHECK_PERIOD, appendHandler::checkTransfers);
+    context.loop().scheduleRepeating(TRANSFER_CHECK_PERIOD, appendHandler::checkSyncs);
     context.loop().scheduleRepeating(SILENCE_REPORT_PERIOD, this::reportSilentWriters);
     context.loop().scheduleRepeating(GAP_REPORT_PERIOD, this::reportLastingGaps);
     context.metrics().addCollector(this::collectMetrics);

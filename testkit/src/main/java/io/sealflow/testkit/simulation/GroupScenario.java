@@ -45,7 +45,11 @@ final class GroupScenario {
   Map<Fault, Long> runScenario(boolean hasSlowNodes) {
     run.startPipeline();
     long lastEndNanos =
- Math.max(scheduleLeases(), hasSlowNodes ? new SlowNodeInjector(simulation, run.getWorkload()).scheduleFaults() : 0);
+        Math.max(
+            scheduleLeases(),
+            hasSlowNodes
+                ? new SlowNodeInjector(simulation, run.getWorkload()).scheduleFaults()
+                : 0);
     run.runFaultRound(false);
     run.waitUntil("the end of the leases", () -> simulation.getElapsedNanos() > lastEndNanos);
     run.waitUntil("the expiry of the ended leases", () -> !hasEndedLeaseAsMember());

@@ -53,24 +53,24 @@ final class SlowNodeInjector {
 
   /** Returns the action that restores the node's speed. */
   private Runnable slowDown(SimulatedNode node) {
-    switch (random.nextInt(3)) {
+    return switch (random.nextInt(3)) {
       case 0 -> {
         LOGGER.debug("Slowing the processor of {}", node);
         node.setTaskCost(Duration.ofNanos(random.nextLong(100_000, 2_000_000)));
-        return () -> node.setTaskCost(Duration.ZERO);
+        yield () -> node.setTaskCost(Duration.ZERO);
       }
       case 1 -> {
         LOGGER.debug("Slowing the disk of {}", node);
         node.getDisk()
             .setSyncLatency(Duration.ofMillis(20), Duration.ofMillis(random.nextInt(50, 2000)));
-        return () -> FaultInjector.restoreSyncLatency(node.getDisk());
+        yield () -> FaultInjector.restoreSyncLatency(node.getDisk());
       }
       default -> {
         LOGGER.debug("Slowing the links of {}", node);
         setBandwidth(node, random.nextLong(5_000, 100_000));
-        return () -> setBandwidth(node, Long.MAX_VALUE);
+        yield () -> setBandwidth(node, Long.MAX_VALUE);
       }
-    }
+    };
   }
 
   private void setBandwidth(SimulatedNode node, long bytesPerSecond) {

@@ -21,6 +21,7 @@ class GroupSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void slowNodesAndBurstsBreakNoPromise(long seed) {
-    assertThat(new SeedRunner(false).runSeed(seed, SeedRunner.Scenario.SLOW_NODES).failure()).isNull();
+    assertThat(new SeedRunner(false).runSeed(seed, SeedRunner.Scenario.SLOW_NODES).failure())
+        .isNull();
   }
 }

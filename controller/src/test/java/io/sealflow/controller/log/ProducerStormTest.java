@@ -1,0 +1,126 @@
+package io.sealflow.controller.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.storage.journal.JournalSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Hundreds of producers that open, stall or wait at the same time. */
+class ProducerStormTest {
+  private static final int PRODUCER_COUNT = 300;
+  private static final long SESSION_TIMEOUT_MILLIS = 10_000;
+
+  private final LogCluster cluster =
+      new LogCluster(5, 6, JournalSettings.SMALL, SESSION_TIMEOUT_MILLIS);
+  private final SimulatedClient process = cluster.simulation.addClient();
+
+  @Test
+  void admitsProducersOnlyAsFastAsTheirLogsOpen() {
+    List<CompletableFuture<Producer>> openings = startOpenings(4 * PRODUCER_COUNT);
+
+    while (!openings.stream().allMatch(CompletableFuture::isDone)) {
+      cluster.runFor(2);
+      assertThat(countMembersWithoutOpenLog()).isLessThan(PRODUCER_COUNT);
+    }
+
+    assertThat(openings).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void recoversNoLogAfterAShortSilenceOfManyWriters() {
+    List<Producer> producers = openProducers();
+
+    pauseProducers(4500);
+
+    sealAndAwait(producers, 100);
+    assertThat(cluster.getMetadata().getWrittenLogs().stream().map(WrittenLog::epoch))
+        .containsOnly(1L);
+  }
+
+  @Test
+  void recoversAndReopensLogsInBatchesAfterALongSilence() {
+    List<Producer> producers = openProducers();
+    long epoch = cluster.getMetadata().getWrittenLogs().getLast().epoch();
+    long version = cluster.getMetadata().getVersion();
+
+    pauseProducers(8000);
+
+    sealAndAwait(producers, 100);
+    assertThat(cluster.getMetadata().getWrittenLogs().getLast().epoch()).isGreaterThan(epoch);
+    assertThat(cluster.getMetadata().getVersion() - version).isLessThan(PRODUCER_COUNT / 3);
+  }
+
+  @Test
+  void rollsNoLogWhileAllDisksAreSlow() {
+    List<Producer> producers = openProducers();
+    List<WrittenLog> logs = cluster.getMetadata().getWrittenLogs();
+    cluster.ingestNodes.forEach(
+        node -> node.getDisk().setSyncLatency(Duration.ofMillis(1200), Duration.ofMillis(1500)));
+
+    for (int round = 1; round <= 4; round++) {
+      sealAndAwait(producers, 100L * round);
+    }
+
+    assertThat(cluster.getMetadata().getWrittenLogs()).isEqualTo(logs);
+  }
+
+  @Test
+  void aProducerThatWaitsForItsRecoveryDoesNotExpire() {
+    for (String name : List.of("second", "third")) {
+      cluster.openProducer(
+          cluster.simulation.addClient(), ProducerOptions.of(LogCluster.SOURCE, name));
+    }
+    Producer producer = cluster.openProducer(process);
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.TailReport));
+    pauseProducers(4500);
+    cluster.runFor(SESSION_TIMEOUT_MILLIS);
+
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    sealAndAwait(List.of(producer), 100);
+  }
+
+  private long countMembersWithoutOpenLog() {
+    return cluster.getMetadata().getProducers(0).stream()
+        .filter(ProducerRecord::isMember)
+        .filter(member -> cluster.getRecord(member.getLog()).status() != WrittenLog.Status.OPEN)
+        .count();
+  }
+
+  private List<CompletableFuture<Producer>> startOpenings(int count) {
+    SealflowClient client = cluster.connect(process);
+    return IntStream.range(0, count)
+        .mapToObj(index -> client.openProducer(ProducerOptions.of(LogCluster.SOURCE, "p" + index)))
+        .toList();
+  }
+
+  private List<Producer> openProducers() {
+    List<Producer> producers = startOpenings(PRODUCER_COUNT).stream().map(cluster::await).toList();
+    cluster.runFor(1000);
+    return producers;
+  }
+
+  private void pauseProducers(long millis) {
+    process.pause();
+    cluster.runFor(millis);
+    process.resume();
+  }
+
+  private void sealAndAwait(List<Producer> producers, long time) {
+    producers.stream().map(producer -> producer.seal(time)).toList().forEach(cluster::await);
+  }
+}
