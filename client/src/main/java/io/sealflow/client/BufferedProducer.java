@@ -270,6 +270,7 @@ final class BufferedProducer implements Producer {
         seal.keyFields().stream()
             .map(index -> getSchema().getField(index).type())
             .map(type -> type == FieldType.TIMESTAMP ? FieldType.INT64 : type)
+            .map(type -> type.isDecimal() ? FieldType.DECIMAL_18 : type)
             .toList();
     for (KeyRange range : keyRanges) {
       for (SealKey key : List.of(range.first(), range.last())) {

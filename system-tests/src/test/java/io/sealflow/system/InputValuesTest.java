@@ -14,6 +14,8 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.system.GatewayClient.Reply;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -198,6 +200,10 @@ class InputValuesTest {
       assertThat(producer.sendBatch(Batch.of(2, unscaled)).join().refusals())
           .singleElement()
           .matches(refusal -> refusal.row() == 1 && refusal.message().contains("18 digits"));
+      SealKey sealedKey = SealKey.ofValues(List.of(new BigDecimal("7.5")));
+      producer.seal(List.of(KeyRange.of(sealedKey)), Long.MAX_VALUE).join();
+      assertThatThrownBy(() -> producer.send(List.of(new BigDecimal("7.50"))).join())
+          .hasMessageContaining("sealed");
     }
 
     assertThat(reply.body()).contains("\"saved\":2", "3 decimal places", "outside min -0.50");

@@ -90,6 +90,32 @@ class RunCommandTest {
     assertThat(earlier).hasContent("earlier");
   }
 
+  @Test
+  void runsTheRiskRulesExample() throws IOException {
+    Path example = Path.of("../examples/risk-rules").toAbsolutePath();
+
+    CommandResult result =
+        CommandResult.execute(
+            "run",
+            example.resolve("pipeline.yaml"),
+            "--input=payments=" + example.resolve("payments.jsonl"),
+            "--input=fx_rates=" + example.resolve("fx_rates.csv"),
+            "--output=" + directory.resolve("output"));
+
+    assertThat(result.status()).as(result.error()).isZero();
+    assertThat(readSorted("card_tests"))
+        .singleElement()
+        .asString()
+        .contains("\"c3\"", "T14:30:00Z", "T14:49:00Z", "\"decline_count\":3,\"merchant_count\":2");
+    assertThat(readSorted("unusual_payments"))
+        .satisfiesExactly(
+            line -> assertThat(line).contains("\"p3\"", "\"usd\":271.05", "\"average_usd\":96.23"),
+            line -> assertThat(line).contains("\"p5\"", "\"usd\":3.36", "\"is_quick_move\":true"));
+    assertThat(readSorted("merchant_totals"))
+        .map(line -> line.replaceAll(".*\"total_usd\":|}", ""))
+        .containsExactlyInAnyOrder("7.89", "9.74", "291.04", "3.36", "291.04", "0.00", "291.04");
+  }
+
   private CommandResult run(String pipelineText, String input) throws IOException {
     Path pipeline = Files.writeString(directory.resolve("pipeline.yaml"), pipelineText);
     return CommandResult.execute(

@@ -273,7 +273,7 @@ final class Explainer {
       return "Freed when the seals are "
           + Durations.formatMillis(timeoutMillis)
           + " past the last record"
-          + (component.gate().isEmpty() ? "." : " of a " + key + ".");
+          + (component.gate().isEmpty() ? "." : " of each " + key + ".");
     }
     if (component.component().sliding() != null) {
       return "Freed when a seal closes the last window of a record.";

@@ -68,6 +68,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
   private boolean hasLookups;
 
+  @Option(names = "--event-time", description = "Add decimals and the rules in event time.")
+  private boolean hasEventTimeRules;
+
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();
   private long passCount;
   private long failureCount;
@@ -124,7 +127,7 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private void runSeeds() {
-    SeedRunner runner = new SeedRunner(isTracing);
+    SeedRunner runner = new SeedRunner(isTracing, hasEventTimeRules);
     for (OptionalLong seed = takeSeed(); seed.isPresent(); seed = takeSeed()) {
       recordResult(runner.runSeed(seed.getAsLong(), getScenario()));
     }

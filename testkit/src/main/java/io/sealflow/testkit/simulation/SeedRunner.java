@@ -46,10 +46,19 @@ public final class SeedRunner {
 
   private final PipelineCache pipelines = new PipelineCache();
   private final boolean isTracing;
+  private final boolean hasEventTimeRules;
 
   /** Creates a runner; with {@code isTracing}, the thread's name shows the time and the process. */
   public SeedRunner(boolean isTracing) {
+    this(isTracing, false);
+  }
+
+  /**
+   * With {@code hasEventTimeRules}, the pipelines of all scenarios but poison records get those.
+   */
+  public SeedRunner(boolean isTracing, boolean hasEventTimeRules) {
     this.isTracing = isTracing;
+    this.hasEventTimeRules = hasEventTimeRules;
   }
 
   public Result runSeed(long seed) {
@@ -63,6 +72,9 @@ public final class SeedRunner {
       LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
     SimulatedPipeline.Variant variant = SimulatedPipeline.Variant.draw(simulation.getRandom());
+    if (hasEventTimeRules) {
+      variant = variant.withEventTimeRules();
+    }
     Throwable failure = null;
     Map<Fault, Long> faultCounts = Map.of();
     Set<Enum<?>> faultedPhases = Set.of();

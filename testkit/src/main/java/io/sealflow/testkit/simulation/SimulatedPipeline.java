@@ -29,6 +29,7 @@ record SimulatedPipeline(
    * @param tableCount how many of {@link #TABLES} are declared
    * @param hasKeyedOrder adds {@link #KEY_NUMBERS}, a stage that inherits its order, and one that
    *     orders it again
+   * @param hasEventTimeRules adds decimals, and each setting that relates records by event time
    */
   record Variant(
       boolean hasSecondSource,
@@ -41,7 +42,8 @@ record SimulatedPipeline(
       boolean hasAddedComponents,
       int jarRelease,
       int tableCount,
-      boolean hasKeyedOrder) {
+      boolean hasKeyedOrder,
+      boolean hasEventTimeRules) {
     /** Creates a variant for a first deployment. */
     Variant(
         boolean hasSecondSource,
@@ -62,31 +64,39 @@ record SimulatedPipeline(
           false,
           0,
           0,
+          false,
           false);
     }
 
     /** Returns a variant with the shards of this one, whose only custom components are fallible. */
     Variant withJarRelease(int release) {
       return new Variant(
-          false, false, false, false, false, shardCount, combines, false, release, 0, false);
+          false, false, false, false, false, shardCount, combines, false, release, 0, false, false);
     }
 
     Variant withTableCount(int count) {
-      return copyWith(shardCount, count, hasKeyedOrder);
+      return copyWith(shardCount, count, hasKeyedOrder, hasEventTimeRules);
     }
 
     Variant withKeyedOrder() {
-      return copyWith(shardCount, tableCount, true);
+      return copyWith(shardCount, tableCount, true, hasEventTimeRules);
+    }
+
+    /** Returns a variant with both sources, because the rules include joins. */
+    Variant withEventTimeRules() {
+      return copyWith(shardCount, tableCount, hasKeyedOrder, true);
     }
 
     /** Returns a variant that differs only in its shard count. */
     Variant drawResharding(RandomGenerator random) {
-      return copyWith(1 + (shardCount + random.nextInt(3)) % 4, tableCount, hasKeyedOrder);
+      return copyWith(
+          1 + (shardCount + random.nextInt(3)) % 4, tableCount, hasKeyedOrder, hasEventTimeRules);
     }
 
-    private Variant copyWith(int newShardCount, int newTableCount, boolean isOrdered) {
+    private Variant copyWith(
+        int newShardCount, int newTableCount, boolean isOrdered, boolean hasRules) {
       return new Variant(
-          hasSecondSource,
+          hasSecondSource || hasRules,
           hasOrder,
           hasCycle,
           hasCustomComponent,
@@ -96,7 +106,8 @@ record SimulatedPipeline(
           hasAddedComponents,
           jarRelease,
           newTableCount,
-          isOrdered);
+          isOrdered,
+          hasRules);
     }
 
     static Variant draw(RandomGenerator random) {
@@ -123,7 +134,8 @@ record SimulatedPipeline(
           hasAddedComponents || random.nextBoolean(),
           jarRelease,
           tableCount == 0 ? 0 : Math.min(TABLES.size(), tableCount + random.nextInt(3)),
-          hasKeyedOrder);
+          hasKeyedOrder,
+          hasEventTimeRules);
     }
   }
 
@@ -297,6 +309,39 @@ record SimulatedPipeline(
           compute: {label_count: count(distinct label), last_label: max(label)}
       """;
 
+  private static final String EVENT_TIME_COMPONENTS =
+      """
+        priced: {type: map, input: events, add: {price: amount * 0.07}}
+        periodic_totals:
+          type: aggregate
+          input: priced
+          by: [key]
+          emit: running
+          every: 300ms
+          ttl: 400ms
+          compute: {as_of: event_time, total: sum(price)}
+        rolling_totals:
+          type: aggregate
+          input: priced
+          by: [key]
+          rolling: {time: event_time, size: 700ms}
+          compute:
+            event_id: event_id
+            total: sum(price)
+            largest: max(price)
+            price_count: count(distinct price)
+            previous: lag(price)
+        bursts:
+          type: aggregate
+          input: priced
+          by: [key]
+          session: {time: event_time, gap: 150ms}
+          compute: {total: sum(price), event_count: count(*)}
+        new_prices: {type: deduplicate, input: priced, by: [price], ttl: 1s}
+        rates: {type: map, input: captures, select: {key: key, event_time: event_time, rate: amount * 0.001}}
+        rated: {type: lookup, input: priced, stream: rates, on: [key], ttl: 2s}
+      """;
+
   static SimulatedPipeline compile(Variant variant) {
     String text = createText(variant);
     Bundle bundle =
@@ -333,6 +378,7 @@ record SimulatedPipeline(
         + (variant.hasCycle() ? CYCLE_COMPONENTS : "")
         + (variant.hasCustomComponent() ? CUSTOM_COMPONENTS : "")
         + (variant.hasStrings() ? STRING_COMPONENTS : "")
+        + (variant.hasEventTimeRules() ? EVENT_TIME_COMPONENTS : "")
         + (variant.jarRelease() > 0 ? PoisonPipeline.createComponents() : "")
         + declareTables(createSinks(variant), variant.tableCount());
   }
@@ -354,6 +400,9 @@ record SimulatedPipeline(
         + (variant.hasAddedComponents() ? ", added_totals" : "")
         + (variant.hasKeyedOrder() ? ", key_numbers, key_sums, key_maxima, amount_sums" : "")
         + (variant.hasCycle() ? ", reached" : "")
+        + (variant.hasEventTimeRules()
+            ? ", periodic_totals, rolling_totals, bursts, new_prices, rated"
+            : "")
         + (variant.hasCustomComponent() ? ", order_digest.digests, idle_sessions.sessions" : "")
         + (variant.hasSecondSource() ? ", captures, last_captures, unmatched" : "")
         + (variant.hasOrder() ? ", numbered, last_numbers]" : "]");

@@ -1,0 +1,42 @@
+# The pipeline of check_event_time.py: decimals, nested fields, and each rule in event time.
+pipeline: event_time
+sources:
+  payments:
+    fields:
+      id: int64
+      time: timestamp
+      card: {type: int64, path: card.number}
+      currency: string
+      amount: {type: decimal, scale: 2}
+    seal: [time]
+    producers: [a]
+    session_timeout: never
+  rates:
+    fields: {time: timestamp, currency: string, rate: {type: decimal, scale: 6}}
+    seal: [time]
+    producers: [a]
+    session_timeout: never
+components:
+  priced: {type: lookup, input: payments, stream: rates, on: [currency], ttl: 20s}
+  converted: {type: map, input: priced, select: {id: id, value: "round(amount * rate, 2)"}}
+  first_amounts: {type: deduplicate, input: payments, by: [amount], ttl: 30s}
+  profiles:
+    type: aggregate
+    input: payments
+    by: [card]
+    rolling: {time: time, size: 45s}
+    compute: {id: id, total: sum(amount), largest: max(amount), previous: lag(amount)}
+  sessions:
+    type: aggregate
+    input: payments
+    by: [card]
+    session: {time: time, gap: 5s}
+    compute: {total: sum(amount)}
+  balances:
+    type: aggregate
+    input: payments
+    by: [card]
+    emit: running
+    every: 7s
+    compute: {time: time, balance: sum(amount)}
+sinks: [converted, first_amounts, profiles, sessions, {stream: balances, key: [card]}]
