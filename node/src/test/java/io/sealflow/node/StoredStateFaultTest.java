@@ -6,19 +6,29 @@ import io.sealflow.api.FieldType;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredStateFaultTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final long RESERVE_BYTES = 256 << 20;
+  private static final long MEMORY_BYTES = 128 << 10;
   private static final int ID_COUNT = 20_000;
   private static final String DOWNLOADS = "sealflow_shard_checkpoint_downloads_total";
   private static final String PIPELINE =
@@ -52,12 +63,16 @@ class StoredStateFaultTest {
       sinks: [unique_counts, counts]
       """;
 
+  private final List<WeakReference<StageEngine>> engines = new ArrayList<>();
   private final Simulation simulation = new Simulation(1);
   private final SealflowClient client =
       new AssembledCluster(
               simulation,
               ClusterLayout.DEFAULT.createNodes(),
-              new WorkerSettings(128 << 10, Duration.ofSeconds(1), 1 << 20, 1 << 10, RESERVE_BYTES))
+              new WorkerSettings(
+                  MEMORY_BYTES, Duration.ofSeconds(1), 1 << 20, 1 << 10, RESERVE_BYTES),
+              JournalSettings.SMALL,
+              _ -> bundle -> traceEngines(new PipelineCompiler().compile(bundle)))
           .connect(simulation.addClient());
   private final List<SimulatedNode> workers =
       simulation.getNodes().stream()
@@ -94,6 +109,50 @@ class StoredStateFaultTest {
     assertThat(workers).allMatch(worker -> worker.getMetric("sealflow_state_disk_bytes") > 0);
   }
 
+  @Test
+  void restartAfterAPowerLossDoesNotGrowWithTheState() {
+    SimulatedNode worker = workers.getFirst();
+    List<Double> diskBytes = new ArrayList<>();
+    for (int idCount : List.of(ID_COUNT, 10 * ID_COUNT)) {
+      sendIds(idCount);
+      assertTotal("unique_counts", idCount);
+      worker.losePower();
+      worker.restart();
+      simulation.runFor(Duration.ofSeconds(2));
+
+      diskBytes.add(worker.getMetric("sealflow_state_disk_bytes"));
+      assertThat(worker.getMetric(DOWNLOADS)).isZero();
+      assertThat(worker.getMetric("sealflow_state_lookups_total")).isZero();
+      assertThat(worker.getMetric("sealflow_shard_checkpoint_state_bytes")).isBetween(1.0, 64e3);
+    }
+    assertThat(diskBytes.getLast()).isGreaterThan(5 * diskBytes.getFirst());
+  }
+
+  /** The shard counts alternate, and the ids are several times the memory throughout. */
+  @Test
+  void replacementsRetainNoEarlierEngine() {
+    ReplacementClient replacements = new ReplacementClient(client);
+    for (int version = 2; version <= 100; version++) {
+      VersionStatus status = await(replacements.getStatus());
+      Bundle active = await(client.getAdminClient().downloadBundle(status.deployment()));
+      Bundle next =
+          Bundles.create(
+              PIPELINE,
+              Map.of("shards", String.valueOf(1 + version % 3), "estimate_rates", "false"));
+      CheckedChange checked =
+          CheckedChange.check(status, active, next, CheckedChange.Overrides.NONE);
+      await(replacements.replace(checked.change().withNewVersion(), TIMEOUT));
+      assertThat(workers)
+          .allMatch(worker -> worker.getMetric("sealflow_state_memory_bytes") < 4 * MEMORY_BYTES);
+    }
+    sendIds(ID_COUNT + 1000);
+    assertTotal("unique_counts", ID_COUNT + 1000);
+
+    System.gc();
+    assertThat(engines).hasSizeGreaterThan(600);
+    assertThat(engines).filteredOn(engine -> engine.get() != null).hasSizeLessThan(50);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replicaWithCorruptRunsCopiesACheckpoint(boolean isFooterCorrupt) {
@@ -127,6 +186,23 @@ class StoredStateFaultTest {
     workers.forEach(worker -> worker.getDisk().setCapacityBytes(4 * RESERVE_BYTES));
     assertTotal("unique_counts", 2 * ID_COUNT);
     assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+  }
+
+  private CompiledPipeline traceEngines(CompiledPipeline compiled) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("equals")) {
+            return proxy == arguments[0];
+          }
+          Object result = method.invoke(compiled, arguments);
+          if (result instanceof StageEngine engine) {
+            engines.add(new WeakReference<>(engine));
+          }
+          return result instanceof CompiledPipeline derived ? traceEngines(derived) : result;
+        };
+    return (CompiledPipeline)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {CompiledPipeline.class}, handler);
   }
 
   /** Sends the ids below {@code endId}, with a seal after each batch. */

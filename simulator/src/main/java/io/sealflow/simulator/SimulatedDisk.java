@@ -108,6 +108,31 @@ public final class SimulatedDisk {
     }
   }
 
+  /**
+   * Corrupts a byte of, shortens or deletes a random file whose name starts with {@code prefix}, if
+   * there is one. That is durable at once.
+   */
+  public void damageRandomFile(String prefix) {
+    List<String> paths =
+        getFileSizes().entrySet().stream()
+            .filter(file -> file.getValue() > 0 && file.getKey().contains("/" + prefix))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (paths.isEmpty()) {
+      return;
+    }
+    String path = paths.get(random.nextInt(paths.size()));
+    StoredFile file = Objects.requireNonNull(getFiles().get(path));
+    switch (random.nextInt(3)) {
+      case 0 -> file.corrupt(random.nextLong(file.getSize()));
+      case 1 -> {
+        file.truncate(random.nextLong(file.getSize()));
+        file.completeSync(file.beginSync());
+      }
+      default -> root.deleteFile(path);
+    }
+  }
+
   public long getUsedBytes() {
     return root.getSize();
   }

@@ -65,6 +65,17 @@ final class StoredDirectory implements StoredEntry {
     return copy;
   }
 
+  /** Deletes the file at the relative {@code path} durably. */
+  void deleteFile(String path) {
+    String[] names = path.split("/", 2);
+    if (entries.get(names[0]) instanceof StoredDirectory directory) {
+      directory.deleteFile(names[1]);
+    } else {
+      changeNames(changed -> changed.remove(path));
+      completeSync(changeCount);
+    }
+  }
+
   /** Adds every file below this directory to {@code files}, by its path. */
   void collectFiles(String prefix, Map<String, StoredFile> files) {
     entries.forEach(

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the stores in one directory. It deletes an unused file that no manifest has listed.
@@ -22,6 +23,9 @@ public final class RunDirectory {
   private final Map<String, RunFile> openFiles = new TreeMap<>();
   private long nextFileNumber = -1;
 
+  /** Null unless this is a {@link #createTemporaryView temporary view} of that directory. */
+  private @Nullable RunDirectory parent;
+
   /** {@code hasDiskSpace} tests whether a compaction may write a number of bytes. */
   public RunDirectory(Disk disk, LongPredicate hasDiskSpace) {
     this(disk, hasDiskSpace, StateExecutors.INLINE);
@@ -32,6 +36,16 @@ public final class RunDirectory {
     this.executors = executors;
     this.disk = disk;
     this.hasDiskSpace = hasDiskSpace;
+  }
+
+  /**
+   * Returns a directory for stores that no checkpoint needs. Their files keep scratch names, so the
+   * owner neither lists nor deletes them.
+   */
+  public RunDirectory createTemporaryView() {
+    RunDirectory view = new RunDirectory(disk, hasDiskSpace, executors);
+    view.parent = this;
+    return view;
   }
 
   /**
@@ -64,6 +78,9 @@ public final class RunDirectory {
   }
 
   long allocateFileNumber() {
+    if (parent != null) {
+      return parent.allocateFileNumber();
+    }
     if (nextFileNumber < 0) {
       nextFileNumber =
           1
@@ -86,8 +103,11 @@ public final class RunDirectory {
 
   /** Gives a finished scratch file its name, and returns its whole extent. */
   Extent installFile(RunFileWriter.Result written) {
-    String name = written.name().toString();
-    disk.rename(getScratchName(written.name().number()), name);
+    String name = getScratchName(written.name().number());
+    if (parent == null) {
+      disk.rename(name, written.name().toString());
+      name = written.name().toString();
+    }
     return new Extent(openFile(name), written.firstKey(), written.endKey(), HashRange.ALL);
   }
 

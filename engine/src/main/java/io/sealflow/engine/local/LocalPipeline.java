@@ -265,6 +265,14 @@ public final class LocalPipeline {
         .sum();
   }
 
+  /** Returns the sum over all components, in the first replicas. */
+  public StateStatistics getStateStatistics() {
+    return shards.stream()
+        .flatMap(
+            shard -> shard.replicas().getFirst().getEngine().getStateStatistics().values().stream())
+        .reduce(new StateStatistics(0, 0, 0, 0), StateStatistics::addStatistics);
+  }
+
   /** Returns the bytes of open windows, in the first replicas. */
   public long getWindowStateBytes() {
     return shards.stream()

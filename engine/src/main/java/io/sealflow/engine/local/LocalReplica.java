@@ -95,6 +95,9 @@ final class LocalReplica {
           for (boolean isComplete = false; !isComplete; ) {
             isComplete = engine.continueStep();
           }
+          for (boolean hasWork = true; hasWork; ) {
+            hasWork = engine.maintainState();
+          }
         });
 
     for (int output : stage.outputs()) {

@@ -20,7 +20,7 @@ final class KeySorter {
 
   KeySorter(StoredPartitions stored) {
     this.stored = stored;
-    sortedKeys = stored.cache.openStore(0);
+    sortedKeys = stored.cache.openTemporaryStore(0);
   }
 
   /** Adds the key at {@code row}, whose partition takes {@code partitionBytes} of heap. */

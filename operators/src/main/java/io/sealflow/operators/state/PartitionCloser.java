@@ -36,6 +36,11 @@ public final class PartitionCloser {
   /** The window whose slot numbers the slices hold. */
   private @Nullable WindowTable pinnedWindow;
 
+  /** An index of the current window, and the keys in it that this step has advanced. */
+  private record IndexedAdvance(StoredSealIndex index, SealMap keys) {}
+
+  private @Nullable IndexedAdvance storedIndex;
+
   /** The last window whose indexes have begun this step. */
   private @Nullable WindowTable indexedWindow;
 
@@ -111,6 +116,11 @@ public final class PartitionCloser {
       return;
     }
     table.accessWindow(window, window.getPartitionCount());
+    storedIndex = isWhole ? null : findStoredIndex(window);
+    if (storedIndex != null) {
+      StoredSealIndex index = storedIndex.index;
+      slices.add(() -> repeatedSlice = index.beginStep(window));
+    }
     if (finisher == null || !isFinishing) {
       planRemoval(window, false);
     } else if (window.uncachedCount > 0 && (isWhole || findProbedKeys(window) == null)) {
@@ -123,7 +133,11 @@ public final class PartitionCloser {
   /** Sorts the matching keys of a window that is partly on disk, and loads them in that order. */
   private void planStoredOutput(WindowTable window, boolean isWhole, Finisher target) {
     KeySorter sorter = new KeySorter(table.getStoredPartitions());
-    for (int[] chunk : splitIntoChunks(window, window.getLiveSlots(StateLayout.FINISHED))) {
+    int[] cachedSlots =
+        isWhole
+            ? window.getLiveSlots(StateLayout.FINISHED)
+            : findCandidates(window, StateLayout.FINISHED);
+    for (int[] chunk : splitIntoChunks(window, cachedSlots)) {
       slices.add(
           () ->
               collectKeys(
@@ -133,7 +147,11 @@ public final class PartitionCloser {
                   sorter));
     }
     slices.add(
-        () -> startScan(window, (slots, keys) -> collectKeys(slots, keys.get(), isWhole, sorter)));
+        () ->
+            startScan(
+                window,
+                isStateRetained,
+                (slots, keys) -> collectKeys(slots, keys.get(), isWhole, sorter)));
     slices.add(
         () -> {
           setPinnedWindow(null);
@@ -164,16 +182,45 @@ public final class PartitionCloser {
     window.pinCount--;
   }
 
-  private void startScan(WindowTable window, BiConsumer<Slots, Supplier<Batch>> visitor) {
+  /**
+   * Returns null unless the step seals ranges of one key in a large window that is partly stored.
+   */
+  private @Nullable IndexedAdvance findStoredIndex(WindowTable window) {
+    if (window.uncachedCount < MIN_INDEXED_PARTITION_COUNT || table.isCoalescing()) {
+      return null;
+    }
+    Map<List<Integer>, SealMap> advances = selector.findAdvancedKeys(window.windowValues);
+    List<Map.Entry<List<Integer>, SealMap>> keyed =
+        advances.entrySet().stream().filter(advance -> !advance.getKey().isEmpty()).toList();
+    if (keyed.size() != 1 || advances.containsValue(SealMap.FULL)) {
+      return null;
+    }
+    SealKeyIndex.Owner owner = new SealKeyIndex.Owner(selector, keyed.getFirst().getKey());
+    return new IndexedAdvance(
+        table.getStoredPartitions().getSealIndex(window, owner, gateColumns),
+        keyed.getFirst().getValue());
+  }
+
+  /** Visits at least the matches. With {@code isLastVisit}, no later close needs those. */
+  private void startScan(
+      WindowTable window, boolean isLastVisit, BiConsumer<Slots, Supplier<Batch>> visitor) {
     StoredPartitions stored = table.getStoredPartitions();
-    repeatedSlice =
-        new StoredScan(stored, window, stored.scanWindow(window), visitor)::visitNextChunk;
+    StoredScan scan =
+        storedIndex != null && storedIndex.index.isBuilt()
+            ? new StoredScan(
+                stored,
+                window,
+                storedIndex.index.readMatches(storedIndex.keys, isLastVisit),
+                visitor)
+            : new StoredScan(stored, window, stored.scanWindow(window), visitor);
+    repeatedSlice = scan::visitNextChunk;
   }
 
   private void startStoredRemoval(WindowTable window) {
     if (window.uncachedCount > 0 && findProbedKeys(window) == null) {
       startScan(
           window,
+          true,
           (slots, keys) ->
               IntStream.range(0, slots.getCount())
                   .filter(matchRows(keys.get(), false))

@@ -528,6 +528,9 @@ public final class PartitionTable {
   /** As {@link #removeWindow}, but leaves the entries on disk. */
   void freeWindow(WindowTable window) {
     windows.removeTable(window);
+    if (store.stored != null) {
+      store.stored.deleteSealIndexes(window);
+    }
     countUncached(window, -window.uncachedCount);
     store.dropSparePages();
     window.freePages();

@@ -61,6 +61,7 @@ public final class StateCache implements AutoCloseable {
   private final MemoryBudget budget;
   private final MemoryReservation reservation;
   private final RunDirectory files;
+  private final RunDirectory temporaryFiles;
   private final List<StoredPartitions> tables = new ArrayList<>();
   private final List<SortedStore> stores = new ArrayList<>();
 
@@ -78,15 +79,17 @@ public final class StateCache implements AutoCloseable {
     this.budget = budget;
     reservation = budget.getStatePool().openReservation();
     files = new RunDirectory(directory, budget::hasSpillSpace, executors);
+    temporaryFiles = files.createTemporaryView();
   }
 
   /**
    * Adds the empty table of {@code sharers}, which are in the order in which snapshots list them.
    */
   public void addTable(List<NamedTable> sharers, ShardKey shardKey) {
-    StoredPartitions stored = new StoredPartitions(sharers, shardKey, this);
-    tables.add(stored);
-    stored.table.getScratchTables().forEach(scratch -> addTable(List.of(scratch), shardKey));
+    tables.add(new StoredPartitions(sharers, shardKey, this, files));
+    for (NamedTable scratch : sharers.getFirst().table().getScratchTables()) {
+      tables.add(new StoredPartitions(List.of(scratch), shardKey, this, temporaryFiles));
+    }
   }
 
   /** Returns an estimate of the heap of all tables. It may be called during a detached restore. */
@@ -323,8 +326,8 @@ public final class StateCache implements AutoCloseable {
   }
 
   /** Returns an empty store, which ends with {@link #closeStore} or with this cache. */
-  SortedStore openStore(int hashOffset) {
-    return openStore(files, hashOffset);
+  SortedStore openTemporaryStore(int hashOffset) {
+    return openStore(temporaryFiles, hashOffset);
   }
 
   SortedStore openStore(RunDirectory storeDirectory, int hashOffset) {

@@ -5,6 +5,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.Keys;
+import io.sealflow.store.RunDirectory;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
 import io.sealflow.store.StoreManifest;
@@ -12,10 +13,12 @@ import io.sealflow.store.WriteBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +59,16 @@ final class StoredPartitions {
   private CacheFlags flags;
   private final int[] hashColumns;
   private final WireWriter key = new WireWriter();
+  private final Map<WindowTable, Map<SealKeyIndex.Owner, StoredSealIndex>> sealIndexes =
+      new LinkedHashMap<>();
   private final List<byte[]> requestedKeys = new ArrayList<>();
 
   /** Is empty between the calls to {@link StateCache}. */
   private WriteBatch pendingWrites = new WriteBatch();
 
   @SuppressWarnings("NullAway.Init") // attachSlots initializes the rest.
-  StoredPartitions(List<NamedTable> sharers, ShardKey shardKey, StateCache cache) {
+  StoredPartitions(
+      List<NamedTable> sharers, ShardKey shardKey, StateCache cache, RunDirectory files) {
     this.sharers = sharers;
     this.shardKey = shardKey;
     this.cache = cache;
@@ -74,7 +80,7 @@ final class StoredPartitions {
         new KeyCodec(
             table.getFields().stream().map(Field::type).toList(), table.getWindowColumns());
 
-    entries = cache.openStore(keyCodec.getHashOffset());
+    entries = cache.openStore(files, keyCodec.getHashOffset());
     attachSlots();
   }
 
@@ -201,6 +207,7 @@ final class StoredPartitions {
               dirtySlots, from, Math.min(dirtySlots.length, from + Slots.CHUNK_ROW_COUNT));
       Batch keys = table.readKeys(window, chunk);
       long[] hashes = shardKey.hasher().apply(keys.project(hashColumns));
+      indexNewKeys(window, chunk, keys);
       long[] firstWords = table.encodeKeys(keys).words()[0];
       for (int row = 0; row < chunk.length; row++) {
         maxFirstWord = Math.max(maxFirstWord, firstWords[row]);
@@ -218,7 +225,32 @@ final class StoredPartitions {
     }
   }
 
+  private void indexNewKeys(WindowTable window, int[] slots, Batch keys) {
+    for (StoredSealIndex index : sealIndexes.getOrDefault(window, Map.of()).values()) {
+      int[] rows =
+          IntStream.range(0, slots.length)
+              .filter(row -> !flags.hasFlag(slots[row], CacheFlags.STORED))
+              .toArray();
+      if (index.isBuilt() && rows.length > 0) {
+        Batch newKeys = keys.gather(rows, 0, rows.length);
+        index.addKeys(newKeys, encodeKeys(newKeys));
+      }
+    }
+  }
+
+  StoredSealIndex getSealIndex(WindowTable window, SealKeyIndex.Owner owner, int[] gateColumns) {
+    return sealIndexes
+        .computeIfAbsent(window, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(owner, _ -> new StoredSealIndex(this, owner, gateColumns));
+  }
+
+  void deleteSealIndexes(WindowTable window) {
+    sealIndexes.getOrDefault(window, Map.of()).values().forEach(StoredSealIndex::deleteEntries);
+    sealIndexes.remove(window);
+  }
+
   void flushWrites() {
+    sealIndexes.values().forEach(indexes -> indexes.values().forEach(StoredSealIndex::flushWrites));
     if (pendingWrites.getEntryCount() > 0) {
       entries.writeBatch(pendingWrites);
       pendingWrites = new WriteBatch();

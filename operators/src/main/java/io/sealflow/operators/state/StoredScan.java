@@ -20,7 +20,7 @@ final class StoredScan {
   private final StoredPartitions stored;
   private final PartitionTable table;
   private final WindowTable window;
-  private final StoreCursor cursor;
+  private final Supplier<EntryChunk> chunks;
   private final BiConsumer<Slots, Supplier<Batch>> visitor;
 
   /** Starts a scan of {@code cursor}, which reads keys of {@code window}. */
@@ -29,9 +29,17 @@ final class StoredScan {
       WindowTable window,
       StoreCursor cursor,
       BiConsumer<Slots, Supplier<Batch>> visitor) {
+    this(stored, window, () -> EntryChunk.readChunk(cursor, stored.cache.getBatchBytes()), visitor);
+  }
+
+  StoredScan(
+      StoredPartitions stored,
+      WindowTable window,
+      Supplier<EntryChunk> chunks,
+      BiConsumer<Slots, Supplier<Batch>> visitor) {
     this.stored = stored;
     this.window = window;
-    this.cursor = cursor;
+    this.chunks = chunks;
     this.visitor = visitor;
     table = stored.table;
   }
@@ -73,7 +81,7 @@ final class StoredScan {
 
   /** Returns true after the last chunk. */
   boolean visitNextChunk() {
-    EntryChunk chunk = EntryChunk.readChunk(cursor, stored.cache.getBatchBytes());
+    EntryChunk chunk = chunks.get();
     Batch keys = stored.keyCodec.decodeKeys(chunk.keys());
     EncodedKeys encoded = table.encodeKeys(keys);
     int[] rows =

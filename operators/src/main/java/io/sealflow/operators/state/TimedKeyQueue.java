@@ -102,7 +102,7 @@ public final class TimedKeyQueue {
   }
 
   private void flushHeap(StateCache cache) {
-    SortedStore store = overflow == null ? cache.openStore(0) : overflow.store;
+    SortedStore store = overflow == null ? cache.openTemporaryStore(0) : overflow.store;
     if (overflow != null) {
       store.deleteRange(new byte[0], overflow.cursor.getKey());
     }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.BiConsumer;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +153,20 @@ public final class SealMap {
     return block == findBlock(last.head(), last.tail())
         && blocks[block].findInterval(first.head(), first.tail())
             == blocks[block].findInterval(last.head(), last.tail());
+  }
+
+  /**
+   * Passes the first key and the exclusive end of each interval that is not {@link #OPEN}, in
+   * order. The end is null after the greatest key.
+   */
+  public void visitSealedIntervals(BiConsumer<SealKey, @Nullable SealKey> visitor) {
+    for (IntervalCursor cursor = new IntervalCursor(this); !cursor.isAtEnd(); ) {
+      SealKey first = cursor.getTime() == OPEN ? null : cursor.getStart();
+      cursor.advance();
+      if (first != null) {
+        visitor.accept(first, cursor.isAtEnd() ? null : cursor.getStart());
+      }
+    }
   }
 
   /** Returns the region that is sealed in this map or in {@code other}. */

@@ -36,7 +36,9 @@ public enum Fault {
   /** Starts a successor while the earlier session still sends. */
   PRODUCER_DUPLICATE(false),
   PRODUCER_REMOVAL(false),
-  CONSUMER_RESTART(false);
+  CONSUMER_RESTART(false),
+  /** Corrupts, shortens or deletes a file of a stopped worker's stored state. */
+  DAMAGED_RUN(true);
 
   private final boolean stopsNodes;
 

@@ -158,6 +158,7 @@ final class FaultInjector {
         trace(pickElement(dataLossNodes), "Corrupting").getDisk().corruptRandomByte();
         yield NOTHING;
       }
+      case DAMAGED_RUN -> stopNode(dataLossNodes.getLast(), FaultInjector::damageRun);
       case FAILED_SYNC -> {
         SimulatedDisk disk = pickDisk();
         disk.failNextSync();
@@ -286,6 +287,12 @@ final class FaultInjector {
   private Runnable stopNode(SimulatedNode node, Consumer<SimulatedNode> stop) {
     stop.accept(trace(node, "Stopping"));
     return cluster.beginOutage(node);
+  }
+
+  /** A simulated mapping is a copy, so only a restart shows the damage. */
+  private static void damageRun(SimulatedNode node) {
+    node.crash();
+    node.getDisk().damageRandomFile("sorted-");
   }
 
   private void restoreOldDisk(SimulatedNode node) {
