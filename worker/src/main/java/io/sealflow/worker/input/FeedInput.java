@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of the logs of one group, and the position up to which its owner has processed them. */
 public final class FeedInput {
-  /** The steps that are requested ahead. With 50 steps a second, more than a round trip. */
+  /** The steps that are requested ahead. With 10 major steps a second, far more than a round trip. */
   private static final int MAX_PENDING_STEPS = 8;
 
   /** Bounds the search among the steps that concern other sources or have been passed. */
-  private static final int MAX_EXAMINED_STEPS = 64;
+  private static final int MAX_EXAMINED_STEPS = 512;
 
   private final Function<long[], FeedReader> readerFactory;
   private final InputTracker tracker;
@@ -87,11 +87,19 @@ public final class FeedInput {
     long lastStep = Math.min(metadata.getLastStep(), requestedStep + MAX_EXAMINED_STEPS);
     while (requestedStep < lastStep && reader.getPendingRangeCount() < MAX_PENDING_STEPS) {
       SealStep step = requireNonNull(metadata.getStep(++requestedStep));
-      if (!stage.skipsStep(step)) {
+      if (!step.isMinor() || (stage.isPrompt() && isCurrent(metadata))) {
         requestRange(tracker.getStepOffsets(step));
       }
     }
     return reader.getPendingRangeCount() < MAX_PENDING_STEPS;
+  }
+
+  /**
+   * A backlog is requested by its major steps alone. The ranges of minor ones would divide nearly
+   * every span that the server has cached, and the reader would never catch up.
+   */
+  private boolean isCurrent(ClusterMetadata metadata) {
+    return requestedStep == metadata.getLastStep() && reader.getPendingRangeCount() == 0;
   }
 
   /** Requests the entries below {@code endOffsets} and below the limit. */
