@@ -128,6 +128,11 @@ public final class FeedClient implements Feeds {
     spareReadAhead = pool;
   }
 
+  @Override
+  public boolean hasFullServer() {
+    return readers.values().stream().anyMatch(RoutedReader::isJournalFull);
+  }
+
   MemoryPool getSpareReadAhead(FeedView view) {
     return view instanceof FeedView.Rows ? spareReadAhead : unlimitedPool;
   }

@@ -21,6 +21,9 @@ final class FeedSession {
   /** The gap between two parts of a frame that still counts as one transfer. */
   private static final int TRANSFER_GAP_TICKS = 4;
 
+  /** A server that answers but has had nothing to send is polled once in this many rounds. */
+  private static final int ROUNDS_PER_IDLE_POLL = 4;
+
   private final FeedClient client;
   private final Peer server;
   private final Map<Long, ReaderStream> streams = new LinkedHashMap<>();
@@ -28,6 +31,7 @@ final class FeedSession {
   private boolean isPollDue;
   private boolean isAnswerAwaited;
   private int unansweredRounds;
+  private int roundsWithoutData;
   private long periodMillis;
   private long partialFramePosition;
   private int remainingTransferTicks;
@@ -85,11 +89,13 @@ final class FeedSession {
   }
 
   void onData(Data data) {
+    roundsWithoutData = 0;
     recordAnswer();
     forStream(data.streamId(), stream -> stream.onData(data));
   }
 
   void onFragment(Fragment fragment) {
+    roundsWithoutData = 0;
     recordAnswer();
     forStream(fragment.streamId(), stream -> stream.onFragment(fragment));
   }
@@ -108,11 +114,20 @@ final class FeedSession {
   }
 
   void completeRound() {
-    isPollDue |= hasStreams();
+    roundsWithoutData++;
+    isPollDue |= hasStreams() && !maySkipPoll();
     flushPoll();
     if (isAnswerAwaited) {
       unansweredRounds++;
     }
+  }
+
+  private boolean maySkipPoll() {
+    return roundsWithoutData > 2
+        && roundsWithoutData % ROUNDS_PER_IDLE_POLL != 0
+        && !isAnswerAwaited
+        && client.getRoundTicks() == 1
+        && streams.values().stream().allMatch(ReaderStream::mayPollRarely);
   }
 
   void flushPoll() {
@@ -127,6 +142,7 @@ final class FeedSession {
   }
 
   void requestPoll() {
+    roundsWithoutData = 0;
     isPollDue = true;
     client.scheduleFlush();
   }

@@ -71,4 +71,7 @@ public interface Feeds {
 
     void close();
   }
+
+  /** Returns whether a server has recently told a reader that its journal is full. */
+  boolean hasFullServer();
 }

@@ -58,6 +58,10 @@ final class LogRoutes {
     int idleTicks;
     int stalledTicks;
 
+    // The offset and the version of the locator for which the replicas were last looked up.
+    long lookupOffset;
+    long lookupVersion;
+
     List<Integer> server = List.of();
     List<Integer> replicas = List.of();
     // By position in replicas: the committed offset of the last reply, and of the round before.
@@ -237,7 +241,7 @@ final class LogRoutes {
     for (Route route : routes) {
       if (review == Review.ALL
           || route.isMarked
-          || (review == Review.IDLE && !route.hasProgressed)) {
+          || (review == Review.IDLE && !route.hasProgressed && !isSettled(route, isResponsive))) {
         updateReplicas(route);
         List<Integer> server =
             isPinned(route, isChunkExpected) ? route.server : chooseServer(route, isResponsive);
@@ -377,7 +381,23 @@ final class LogRoutes {
     return logIndex < startOffsets.length ? startOffsets[logIndex] : 0;
   }
 
+  /**
+   * Returns whether the log is read to its known end on its preferred replica, and has not moved.
+   * An idle reader of many logs would otherwise choose the server of each in every round.
+   */
+  private boolean isSettled(Route route, IntPredicate isResponsive) {
+    return route.lookupVersion != 0
+        && route.lookupOffset == route.offset
+        && route.maxReportedOffset <= route.offset
+        && !route.server.isEmpty()
+        && route.server.get(0).equals(route.replicas.get(0))
+        && route.lookupVersion == locator.getPlacementVersion(route.log)
+        && isResponsive.test(route.server.get(0));
+  }
+
   private void updateReplicas(Route route) {
+    route.lookupVersion = locator.getPlacementVersion(route.log);
+    route.lookupOffset = route.offset;
     List<Integer> replicas = getReplicaNodes(route, route.offset);
     if (!replicas.equals(route.replicas)) {
       route.replicas = replicas;

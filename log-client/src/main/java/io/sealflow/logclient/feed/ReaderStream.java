@@ -244,4 +244,8 @@ final class ReaderStream {
     session.removeStream(id);
     reader.onStreamClosed(this);
   }
+
+  boolean mayPollRarely() {
+    return !hasChunk() && !isLagging() && reader.mayPollRarely();
+  }
 }

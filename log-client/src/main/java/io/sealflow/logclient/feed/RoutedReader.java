@@ -167,6 +167,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     return readsAhead || (end != null && logIndex < end.length && offset < end[logIndex]);
   }
 
+  /** Returns whether the reader awaits no entry that is known to exist, and is no consumer. */
+  boolean mayPollRarely() {
+    return !policy.detectsStalls() && rangeEnds.isEmpty() && !routes.hasUnreadEntries();
+  }
+
   Collection<long[]> getRangeEnds() {
     return rangeEnds;
   }

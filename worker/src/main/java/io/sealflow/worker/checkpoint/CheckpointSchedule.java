@@ -18,11 +18,17 @@ final class CheckpointSchedule {
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
 
+  /** After this many checkpoints with less input each, the input counts as sparse. */
+  private static final int MIN_SMALL_CHECKPOINT_COUNT = 4;
+
+  private static final long SMALL_INPUT_BYTES = 64 << 10;
+
   private final EventLoop loop;
   private final long intervalNanos;
   private long lastNanos;
   private long costNanos;
   private long lastReceivedBytes;
+  private int smallCheckpointCount;
   private double jitter;
 
   CheckpointSchedule(EventLoop loop, Duration interval) {
@@ -39,6 +45,7 @@ final class CheckpointSchedule {
   void recordCheckpoint(long durationNanos, long receivedBytes) {
     lastNanos = loop.getMonotonicNanos();
     costNanos = durationNanos;
+    smallCheckpointCount = hasSmallInput(receivedBytes) ? smallCheckpointCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
     // Replicas that write at different times neither share a disk's bandwidth nor pause together.
     jitter = loop.getRandom().nextDouble(0.75, 1.25);
@@ -63,6 +70,15 @@ final class CheckpointSchedule {
 
     long elapsedNanos = loop.getMonotonicNanos() - lastNanos;
     return (double) elapsedNanos >= jitter * Math.max(targetNanos, nodeCostNanos * MIN_COST_FACTOR);
+  }
+
+  /** Returns whether the input is so sparse that a pause in it is no sign of backpressure. */
+  boolean isInputSparse(long receivedBytes) {
+    return smallCheckpointCount > MIN_SMALL_CHECKPOINT_COUNT && hasSmallInput(receivedBytes);
+  }
+
+  private boolean hasSmallInput(long receivedBytes) {
+    return receivedBytes - lastReceivedBytes < SMALL_INPUT_BYTES;
   }
 
   /** Returns the time until a peer's request may cause a checkpoint, or one is due anyway. */
