@@ -51,7 +51,9 @@ class ReleasedBundlesTest {
     List<String> lines = new ArrayList<>();
     plan.topology().sources().forEach(source -> lines.add(describeSeal(source.seal())));
     Stream.of(plan.topology().stages(), plan.topology().feeds(), plan.feeds())
-        .forEach(elements -> elements.forEach(element -> lines.add(element.toString())));
+        .flatMap(List::stream)
+        // The release had no prompt stages.
+        .forEach(element -> lines.add(element.toString().replace(", isPrompt=false", "")));
     for (Output output : plan.topology().outputs()) {
       lines.add(output.name() + " " + output.marksSteps() + " " + output.schema().fields());
     }

@@ -58,11 +58,27 @@ final class MarkArchiver {
 
   /** Records the size of the marks of {@code producer} that are neither closed nor archived. */
   void recordUnclosedBytes(ProducerEntry producer, long byteCount) {
-    // The margin covers the difference between the client's size estimate and the leader's.
-    producer.isAtUnclosedLimit = byteCount >= SealLimits.MAX_UNCLOSED_BYTES - SealLimits.PAGE_BYTES;
+    producer.isAtUnclosedLimit = isAtLimit(byteCount);
+    producer.unclosedLimitStep = metadata.getClosure(source.getIndex()).lastStep();
     if (producer.isAtUnclosedLimit) {
       throttle.requestRun();
     }
+  }
+
+  /** The margin covers the difference between the client's size estimate and the leader's. */
+  private static boolean isAtLimit(long byteCount) {
+    return byteCount >= SealLimits.MAX_UNCLOSED_BYTES - SealLimits.PAGE_BYTES;
+  }
+
+  /** A step since the member's report may have closed the marks that it was waiting for. */
+  private boolean isStillAtLimit(ProducerEntry member, SourceClosure closure) {
+    if (member.isAtUnclosedLimit && member.unclosedLimitStep != closure.lastStep()) {
+      MarkArchive archive = metadata.getMarkArchive(member.record.getLog());
+      member.unclosedLimitStep = closure.lastStep();
+      member.isAtUnclosedLimit =
+          isAtLimit(archive.omitStoredMarks(member.marks, closure.region()).getEncodedBytes());
+    }
+    return member.isAtUnclosedLimit;
   }
 
   private void requestPruning() {
@@ -101,7 +117,7 @@ final class MarkArchiver {
    */
   private List<ProducerEntry> findDeadlockedMembers(SourceClosure closure) {
     List<ProducerEntry> blocked =
-        source.getMembers().stream().filter(member -> member.isAtUnclosedLimit).toList();
+        source.getMembers().stream().filter(member -> isStillAtLimit(member, closure)).toList();
     if (blocked.size() < 2
         || (blocked.equals(checkedMembers) && closure.lastStep() == checkedStep)) {
       return List.of();

@@ -34,6 +34,9 @@ final class ProducerEntry {
   /** Whether its last call showed that it has little or no capacity for further seals of keys. */
   boolean isAtUnclosedLimit;
 
+  /** The source's last step when the producer reported that. */
+  long unclosedLimitStep;
+
   long committedOffset;
   long lastMarkNanos;
   long lastContactNanos = NEVER;

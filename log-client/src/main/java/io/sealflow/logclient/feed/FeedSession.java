@@ -28,6 +28,7 @@ final class FeedSession {
   private final Peer server;
   private final Map<Long, ReaderStream> streams = new LinkedHashMap<>();
   private List<OpenStream> pendingOpens = new ArrayList<>();
+  private final List<Probe> pendingProbes = new ArrayList<>();
   private boolean isPollDue;
   private boolean isAnswerAwaited;
   private int unansweredRounds;
@@ -80,7 +81,8 @@ final class FeedSession {
 
   void sendProbe(Probe probe) {
     isAnswerAwaited = true;
-    server.send(probe);
+    pendingProbes.add(probe);
+    client.scheduleFlush();
   }
 
   void recordAnswer() {
@@ -130,7 +132,10 @@ final class FeedSession {
         && streams.values().stream().allMatch(ReaderStream::mayPollRarely);
   }
 
+  /** Sends the probes and the poll together, so that their answers share a frame too. */
   void flushPoll() {
+    pendingProbes.forEach(server::send);
+    pendingProbes.clear();
     if (!isPollDue) {
       return;
     }

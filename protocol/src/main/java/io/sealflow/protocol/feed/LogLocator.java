@@ -34,7 +34,10 @@ public interface LogLocator {
     return getReplicaNodes(log, Long.MAX_VALUE - 1);
   }
 
-  /** Returns a number that changes whenever the replicas of {@code log}, or their order, may; 0 if that is unknown. */
+  /**
+   * Returns a number that changes whenever the replicas of {@code log}, or their order, may; 0 if
+   * that is unknown.
+   */
   default long getPlacementVersion(LogId log) {
     return 0;
   }

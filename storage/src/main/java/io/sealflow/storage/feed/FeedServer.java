@@ -68,6 +68,10 @@ public final class FeedServer {
   private final ReleaseTrigger releases;
   private final Queue<ReaderSession> unflushedSessions = new ArrayDeque<>();
   private @Nullable CompiledPipeline servedPipeline;
+
+  /** The sender of the last probe. The answer to its poll can share the frame of the reply. */
+  private @Nullable Peer probingReader;
+
   private long tick;
   private long promptTick;
   private long periodTick;
@@ -124,7 +128,10 @@ public final class FeedServer {
         .network()
         .setHandler(
             Probe.class,
-            (reader, probe) -> probes.onProbe(reader, probe, loop.getMonotonicNanos()));
+            (reader, probe) -> {
+              probingReader = reader;
+              probes.onProbe(reader, probe, loop.getMonotonicNanos());
+            });
     context
         .network()
         .setHandler(
@@ -153,6 +160,10 @@ public final class FeedServer {
                     reader, timelineSupplier, logs, peersPerTick, bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
     session.announcePeriod(intervals.getPeriodMillis());
+    if (reader.equals(probingReader) && poll.opens().isEmpty()) {
+      session.answerIfIdle(intervals.getPeriodMillis());
+    }
+    probingReader = null;
     if (scheduler.onDemandChanged(session.getStreams())) {
       resumePass();
     }

@@ -139,6 +139,13 @@ final class ReaderSession {
     }
   }
 
+  /** Answers the last poll, unless chunks are queued, whose frame will carry the answer. */
+  void answerIfIdle(int periodMillis) {
+    if (queuedData.isEmpty()) {
+      answerPoll(periodMillis);
+    }
+  }
+
   /**
    * Sends the queued chunks and the answer to the last poll; returns whether it sent a frame. An
    * answer gets a frame of its own only once in a period.

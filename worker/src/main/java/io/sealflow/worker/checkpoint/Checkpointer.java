@@ -179,7 +179,10 @@ public final class Checkpointer {
     if (!server.isPinned()) {
       installCandidate();
     }
-    boolean isUrgent = isDiskShort || (idleTickCount >= IDLE_TICKS && (!schedule.isInputSparse(receivedBytes) || context.feeds().hasFullServer()));
+    boolean isUrgent =
+        isDiskShort
+            || (idleTickCount >= IDLE_TICKS
+                && (!schedule.isInputSparse(receivedBytes) || context.feeds().hasFullServer()));
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
         (isUrgent || !context.isSwitching())

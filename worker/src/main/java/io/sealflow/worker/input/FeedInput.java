@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of the logs of one group, and the position up to which its owner has processed them. */
 public final class FeedInput {
-  /** The steps that are requested ahead. With 10 major steps a second, far more than a round trip. */
+  /**
+   * The steps that are requested ahead. With 10 major steps a second, far more than a round trip.
+   */
   private static final int MAX_PENDING_STEPS = 8;
 
   /** Bounds the search among the steps that concern other sources or have been passed. */
