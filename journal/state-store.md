@@ -50,7 +50,7 @@ on 2.8 worker cores, with a seal-to-delivery p99 of 488 ms for the merchants' si
 
 ## Not done
 
-- Reads from the device block the event loop. Operators probe in the middle of fused chains, so suspending a shard needs the keys before the rows are applied.
-- Eviction and compaction run on the event loop, although their sorting and merging touch no table.
 - Tables expire by sweeps, and do not use the store's expiry times.
 - Nothing scrubs a run that is never read.
+
+[Background threads](state-background.md) came later.

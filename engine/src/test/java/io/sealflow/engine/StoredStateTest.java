@@ -15,11 +15,13 @@ import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
@@ -30,6 +32,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -113,16 +116,11 @@ class StoredStateTest {
 
   @Test
   void restoreOnAnotherThreadStaysWithinItsReservation() throws IOException {
-    CompiledPipeline pipeline =
-        PipelineFixture.compilePipeline(
-            "components: {results: {type: distinct, input: events, by: [key, value]}}\nsinks: [results]",
-            RuleVersion.CURRENT,
-            1);
+    CompiledPipeline pipeline = compileDistinct();
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     try (StageEngine source = createEngine(pipeline, new MemoryBudget(Long.MAX_VALUE))) {
       for (long from = 0; from < 1_000_000; from += 1000) {
-        Column keys = Column.of(FieldType.INT64, LongStream.range(from, from + 1000).toArray());
-        source.acceptRows(0, Batch.of(1000, keys, keys));
+        acceptKeys(source, from);
       }
       source.flush();
       source.writeSnapshot(new DataOutputStream(snapshot)).complete();
@@ -217,6 +215,51 @@ class StoredStateTest {
     StateLayout layout = new StateLayout();
     List<Field> fields = List.of(Field.of("key", FieldType.INT64));
     return new NamedTable("state", new PartitionTable(fields, new int[0], layout), layout);
+  }
+
+  @Test
+  void rowsWaitWhileAnotherThreadReadsTheirColdState() {
+    List<Runnable> reads = new ArrayList<>();
+    long[] outputCount = {0};
+    StageEngine engine =
+        compileDistinct()
+            .createEngine(
+                0,
+                0,
+                new StageEngine.Context(
+                    (_, rows) -> outputCount[0] += rows.rowCount(),
+                    TestDisks.createDisk(),
+                    new MemoryBudget(LIMIT_BYTES),
+                    CallbackPolicy.UNLIMITED,
+                    new StateExecutors(
+                        Runnable::run, Runnable::run, reads::add, new MemoryPool(0))));
+    for (long from = 50_000; from > 0; from -= 1000) {
+      acceptKeys(engine, from);
+      engine.flush();
+    }
+    reads.forEach(Runnable::run);
+    reads.clear();
+
+    acceptKeys(engine, 500);
+    assertThat(engine.continueFlush()).isFalse();
+    assertThat(engine.awaitsDisk()).isTrue();
+    assertThat(outputCount[0]).isEqualTo(50_000);
+    reads.forEach(Runnable::run);
+    assertThat(engine.awaitsDisk()).isFalse();
+    assertThat(engine.continueFlush()).isTrue();
+    assertThat(outputCount[0]).isEqualTo(50_500);
+  }
+
+  private static void acceptKeys(StageEngine engine, long firstKey) {
+    Column keys = Column.of(FieldType.INT64, LongStream.range(firstKey, firstKey + 1000).toArray());
+    engine.acceptRows(0, Batch.of(1000, keys, keys));
+  }
+
+  private static CompiledPipeline compileDistinct() {
+    return PipelineFixture.compilePipeline(
+        "components: {results: {type: distinct, input: events, by: [key, value]}}\nsinks: [results]",
+        RuleVersion.CURRENT,
+        1);
   }
 
   private static StageEngine createEngine(CompiledPipeline pipeline, MemoryBudget budget) {
