@@ -103,6 +103,9 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Ties are broken by all fields](tie-order.md)
 - [Microsecond timestamps](timestamp-precision.md)
 - [Decimals](decimals.md)
+- [Expiry of built-in state, periodic results and sessions](expiry-of-built-ins.md)
+- [Rolling windows](rolling-windows.md)
+- [Lookups of a stream, and nested fields](stream-lookups.md)
 - [Data that lacks a fact](undecidable-data.md)
 
 ## Measurements
