@@ -129,6 +129,8 @@ public final class NodeJvm {
         "-XX:-UsePerfData",
         // Class loading would otherwise cause full collections, each of which pauses the node.
         "-XX:MetaspaceSize=128m",
+        // So would each 36 MiB of compiled code: for 0.6 to 0.9 s, and in all zones at once.
+        "-XX:SweeperThreshold=80",
         "-Xmx" + heapBytes,
         // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
         "-Xms"
