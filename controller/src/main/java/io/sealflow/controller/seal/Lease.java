@@ -12,6 +12,11 @@ final class Lease {
   private long firstAppendNanos = ProducerEntry.NEVER;
   private long lastAppendNanos = ProducerEntry.NEVER;
 
+  // The latest contact with the holder, the replica that had it, and the latest of any other.
+  private long latestContactNanos = ProducerEntry.NEVER;
+  private int latestContactNodeId = -1;
+  private long confirmedContactNanos = ProducerEntry.NEVER;
+
   Lease(long grantNanos) {
     this.grantNanos = grantNanos;
   }
@@ -21,18 +26,31 @@ final class Lease {
     lastAppendNanos = nowNanos;
   }
 
+  /**
+   * A slow or paused replica reads heartbeats long after their session has ended, so a contact
+   * counts only once a second replica has had one as late.
+   */
+  void recordContact(int nodeId, long contactNanos) {
+    if (nodeId != latestContactNodeId) {
+      confirmedContactNanos =
+          Math.max(confirmedContactNanos, Math.min(latestContactNanos, contactNanos));
+    }
+    if (contactNanos > latestContactNanos) {
+      latestContactNanos = contactNanos;
+      latestContactNodeId = nodeId;
+    }
+  }
+
   /** Returns whether the renewals of {@code holder} span more than {@code timeoutMillis}. */
   boolean isRenewedBeyond(ProducerEntry holder, long timeoutMillis) {
     return holder.record.isProxied()
         ? lastAppendNanos - firstAppendNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)
-        : isHeldBeyond(holder, timeoutMillis);
+        : isHeldBeyond(timeoutMillis);
   }
 
-  /**
-   * Returns whether a session of {@code holder} was heard {@code timeoutMillis} after the grant.
-   */
-  boolean isHeldBeyond(ProducerEntry holder, long timeoutMillis) {
-    return holder.lastContactNanos != ProducerEntry.NEVER
-        && holder.lastContactNanos - grantNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  /** Returns whether a session was heard {@code timeoutMillis} after the grant. */
+  boolean isHeldBeyond(long timeoutMillis) {
+    return confirmedContactNanos != ProducerEntry.NEVER
+        && confirmedContactNanos - grantNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 }

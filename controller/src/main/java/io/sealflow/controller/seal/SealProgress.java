@@ -129,6 +129,7 @@ public final class SealProgress {
       if (log.idleMillis() != LogReport.NO_CONTACT) {
         long contactNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(log.idleMillis());
         producer.lastContactNanos = Math.max(producer.lastContactNanos, contactNanos);
+        producer.lease.recordContact(report.nodeId(), contactNanos);
       }
       producer.recordAppends(log, nowNanos);
       producer.addEventTimes(log.eventTimes(), log.eventTimesOffset());

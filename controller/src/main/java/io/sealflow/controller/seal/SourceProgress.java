@@ -94,7 +94,7 @@ final class SourceProgress {
   /** Returns whether a session of {@code member} has been heard for longer than its timeout. */
   boolean hasOutlastedTimeout(ProducerEntry member) {
     return member.record.isEstablished()
-        || member.lease.isHeldBeyond(member, groups.getDeclaredTimeoutMillis(member.record));
+        || member.lease.isHeldBeyond(groups.getDeclaredTimeoutMillis(member.record));
   }
 
   /**

@@ -49,6 +49,38 @@ class ProducerStormTest {
   }
 
   @Test
+  void closesTheLogsOfManyEndedSessionsWithoutThatDelay() {
+    List<Producer> producers = openProducers();
+    // One producer stays on each connection.
+    process.getLoop().execute(() -> producers.stream().skip(2).forEach(Producer::abort));
+
+    cluster.runFor(4500);
+
+    assertThat(countMembersWithoutOpenLog()).isEqualTo(PRODUCER_COUNT - 2);
+  }
+
+  @Test
+  void aPausedReplicaEstablishesNoLeaseThatHasEnded() {
+    cluster.openProducer(
+        cluster.simulation.addClient(), ProducerOptions.of(LogCluster.SOURCE, "steady"));
+    cluster.runFor(SESSION_TIMEOUT_MILLIS);
+    startOpenings(6).forEach(cluster::await);
+    cluster.runFor(SESSION_TIMEOUT_MILLIS - 1500);
+    cluster.ingestNodes.getFirst().pause();
+    cluster.runFor(500);
+    process.crash();
+    cluster.runFor(1300);
+    cluster.ingestNodes.getFirst().resume();
+
+    cluster.runFor(2 * SESSION_TIMEOUT_MILLIS);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(producer -> producer.name().startsWith("p"))
+        .hasSize(6)
+        .noneMatch(ProducerRecord::isMember);
+  }
+
+  @Test
   void recoversAndReopensLogsInBatchesAfterALongSilence() {
     List<Producer> producers = openProducers();
     long epoch = cluster.getMetadata().getWrittenLogs().getLast().epoch();

@@ -26,10 +26,13 @@ import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas' side of their writers' sessions: accepts appends and acknowledges them. */
@@ -256,6 +259,7 @@ final class AppendHandler {
   List<SegmentId> findSilentSegments() {
     long nowNanos = context.loop().getMonotonicNanos();
     List<WriterSession> silent = new ArrayList<>();
+    Set<Peer> activePeers = new HashSet<>();
     for (WriterSession session : sessions.getValues()) {
       SegmentTail tail = session.replica.getTail();
       if (tail == null || !session.replica.isOpen()) {
@@ -266,14 +270,20 @@ final class AppendHandler {
         session.silentSinceNanos = nowNanos;
       } else if (nowNanos - session.silentSinceNanos >= SILENCE_NANOS) {
         silent.add(session);
+      } else if (session.peer != null && nowNanos - session.lastContactNanos < SILENCE_NANOS / 2) {
+        activePeers.add(session.peer);
       }
     }
+    // A writer whose connection carries other logs has ended, and will not resume.
+    Predicate<WriterSession> mayResume =
+        session ->
+            session.replica.log.group().kind() == LogGroup.Kind.SOURCE
+                && !activePeers.contains(session.peer)
+                && nowNanos - session.silentSinceNanos < MASS_SILENCE_NANOS;
+    boolean isMassSilence =
+        silent.stream().filter(mayResume).count() > MAX_INDEPENDENT_SILENCE_COUNT;
     return silent.stream()
-        .filter(
-            session ->
-                silent.size() <= MAX_INDEPENDENT_SILENCE_COUNT
-                    || session.replica.log.group().kind() != LogGroup.Kind.SOURCE
-                    || nowNanos - session.silentSinceNanos >= MASS_SILENCE_NANOS)
+        .filter(session -> !(isMassSilence && mayResume.test(session)))
         .map(session -> new SegmentId(session.replica.log, session.segmentNumber))
         .toList();
   }

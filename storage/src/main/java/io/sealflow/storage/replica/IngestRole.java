@@ -28,6 +28,7 @@ import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -220,8 +221,10 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
       replica = new LogReplica(log, nodeId, journal, metadata, listeners);
       replica.applyRecord(metadata.getWrittenLog(log));
       replicas.set(log, replica);
-      sortedReplicas.add(replica);
-      sortedReplicas.sort(Comparator.comparing(other -> other.log));
+      int index =
+          Collections.binarySearch(
+              sortedReplicas, replica, Comparator.comparing(other -> other.log));
+      sortedReplicas.add(-index - 1, replica);
       appendHandler.addReplica(replica);
     }
     replica.applyRecord(record);
