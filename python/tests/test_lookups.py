@@ -1,4 +1,5 @@
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 
 from cluster import ClusterTestCase
 
@@ -18,11 +19,15 @@ sources:
     seal: [hour]
     producers: 1
     session_timeout: never
+  prices:
+    fields: {price: {type: decimal, scale: 2}, units: {type: decimal, scale: 0}, time: timestamp, weight: float64}
+    seal: [time]
 components:
   totals: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
   hourly: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
 sinks:
   - payments
+  - {stream: prices, key: [price]}
   - {stream: totals, key: [merchant]}
   - {stream: hourly, key: [merchant, hour]}
 """
@@ -47,6 +52,17 @@ sinks:
         self.assertEqual(client.open_table("hourly").get((merchant, START), complete_before=START + HOUR).record["total"], 5)
         with self.assertRaises(sealflow.UnavailableError):
             self.connect(timeout_seconds=1).open_table("totals").get(merchant, complete_before=START + 9 * HOUR)
+
+    def test_decimals_keep_every_digit(self):
+        client, price = self.connect(), Decimal("9999999999999999.99")
+        producer = client.open_producer("prices", "0")
+        producer.send([{"price": price, "units": 3, "time": START, "weight": 0.1}])
+        producer.seal(START + HOUR)
+
+        answer = client.open_table("prices").get(price, complete_before=START + HOUR)
+        for record in (answer.record, *self.read_records(client.open_consumer("prices"), 1)):
+            values = [record["price"], record["units"], record["weight"]]
+            self.assertEqual(repr(values), repr([price, Decimal(3), 0.1]))
 
     def test_limited_credential_looks_up_only_its_sink(self):
         credential_file = self.directory / "authorization.pem"

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that look up keys in the tables of sinks. */
@@ -53,10 +54,9 @@ final class LookupEndpoints {
   void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
     SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
     Object[] key = LookupText.parseKey(table.getKeySchema(), values).toArray();
-    request.sendBytes(
-        200,
-        "application/json",
-        LookupText.formatAnswer(awaitResult(request, table.lookUpKey(key))));
+    LookupAnswer answer = awaitResult(request, table.lookUpKey(key));
+    SinkEndpoints.reportDecimalFields(request, Stream.of(answer.getSchema()));
+    request.sendBytes(200, "application/json", LookupText.formatAnswer(answer));
   }
 
   void lookUpKeys(Request request, String sink) throws IOException {
@@ -84,6 +84,7 @@ final class LookupEndpoints {
                     .map(key -> LookupText.parseKey(keySchema, getTexts(key)))
                     .toList()));
     request.checkCredential();
+    SinkEndpoints.reportDecimalFields(request, answers.stream().map(LookupAnswer::getSchema));
     request.sendBytes(
         200, "application/json", LookupText.formatAnswers(answers, table.getLatestCursor()));
   }

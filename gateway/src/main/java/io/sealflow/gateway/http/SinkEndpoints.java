@@ -1,5 +1,7 @@
 package io.sealflow.gateway.http;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.Schema;
 import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -12,6 +14,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of consumers. They keep no state between requests. */
@@ -78,6 +82,21 @@ final class SinkEndpoints {
     }
   }
 
+  /** JSON has one type of number, so a client needs these names to parse decimals exactly. */
+  static void reportDecimalFields(Request request, Stream<Schema> schemas) {
+    String names =
+        schemas
+            .distinct()
+            .flatMap(schema -> schema.fields().stream())
+            .filter(field -> field.type().isDecimal())
+            .map(Field::name)
+            .distinct()
+            .collect(Collectors.joining(","));
+    if (!names.isEmpty()) {
+      request.setHeader("Sealflow-Decimal-Fields", names);
+    }
+  }
+
   private static void reportMissedRecords(Request request, SinkConsumer consumer) {
     MissedRecords missed = consumer.getMissedRecords();
     if (missed != null) {
@@ -114,6 +133,7 @@ final class SinkEndpoints {
         SinkCopier copier = new SinkCopier(consumer, body, limit, false);
         outcome = copyRecords(consumer, copier, isProbe);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
+        reportDecimalFields(request, Stream.of(consumer.getSchema()));
         reportMissedRecords(request, consumer);
         // One shard can fill the response before the others answer, or although they never do.
         if (consumer.hasCaughtUp() || (isFull(copier) && consumer.isOpeningEndKnown())) {
