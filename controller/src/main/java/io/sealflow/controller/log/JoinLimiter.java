@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * seal, so in a storm the producers wait before they join, and not between join and opening.
  */
 final class JoinLimiter {
-  private static final int MAX_OPENING_COUNT = 256;
+  private static final int MAX_OPENING_COUNT = 512;
 
   /** A producer that has not opened its log after this long no longer holds others back. */
   private static final long OPENING_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The caller then repeats its call, unless it has given up, and so never joins in vain. */
-  private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** One producer's permission to join. */
   final class Permit {

@@ -27,11 +27,11 @@ class ProducerStormTest {
 
   @Test
   void admitsProducersOnlyAsFastAsTheirLogsOpen() {
-    List<CompletableFuture<Producer>> openings = startOpenings(4 * PRODUCER_COUNT);
+    List<CompletableFuture<Producer>> openings = startOpenings(5 * PRODUCER_COUNT);
 
     while (!openings.stream().allMatch(CompletableFuture::isDone)) {
       cluster.runFor(2);
-      assertThat(countMembersWithoutOpenLog()).isLessThan(PRODUCER_COUNT);
+      assertThat(countMembersWithoutOpenLog()).isLessThan(2 * PRODUCER_COUNT);
     }
 
     assertThat(openings).noneMatch(CompletableFuture::isCompletedExceptionally);

@@ -37,6 +37,11 @@ public final class ControllerClient {
   public static final Duration NO_TIMEOUT = Duration.ofDays(36_500);
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(200);
+
+  /** The copies of thousands of calls that a leader has queued would keep it from serving them. */
+  private static final Duration QUEUED_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_PROMPT_SEND_COUNT = 2;
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration ELECTION_POLL_DELAY = Duration.ofMillis(50);
 
@@ -170,7 +175,8 @@ public final class ControllerClient {
       router.recordLeaderHint(peer.getNodeId(), leaderId);
     } else {
       // The leader may be a controller that was added, or the sender one that was removed.
-      peer.send(new GetControllers(controllerSetVersion));
+      // A client may not send through the proxy that has forwarded this answer.
+      network.getPeer(peer.getNodeId()).send(new GetControllers(controllerSetVersion));
       skipController(call.targetId);
     }
     call.scheduleSend(hasHint && call.sendCount == 1 ? Duration.ZERO : call.getPollDelay());
@@ -245,12 +251,13 @@ public final class ControllerClient {
         return;
       }
       // The first copy of a call is answered only by its reply, so it gets a second copy.
+      boolean isQueued = isTargetResponsive && sendCount > MAX_PROMPT_SEND_COUNT;
       isTargetResponsive = isFirstCopy;
       isFirstCopy = false;
       targetId = leaderId;
       sendCount++;
       router.sendCall(targetId, message);
-      setTimer(getBackoff(FIRST_RETRY_DELAY), this::retry);
+      setTimer(getBackoff(isQueued ? QUEUED_RETRY_DELAY : FIRST_RETRY_DELAY), this::retry);
     }
 
     void replaceStamp(CallStamp stamp) {
