@@ -53,6 +53,8 @@ the code of their time; the [manual](../README.md) describes the present.
 ## Feeds and recovery
 
 - [Feeds: one evaluation for all readers, and what broke it](feeds.md)
+- [Running at the speed of the fastest replicas](slow-nodes.md)
+- [Overload, and storms at the leader](overload.md)
 - [The cost of a feed](feed-speed.md)
 - [Catching up after an outage](catching-up.md)
 - [Power loss, long rebuilds and full disks](recovery-limits.md)
