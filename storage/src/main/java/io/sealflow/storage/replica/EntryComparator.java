@@ -2,6 +2,8 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.logclient.writer.PeerOutbox;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
@@ -89,6 +91,7 @@ final class EntryComparator {
   private final PeerOutbox<EntryHash> outbox;
   private final PeerOutbox<ComparedOffset> offsetOutbox;
   private final MessageDigest digest;
+  private final WireWriter encodedEntry = new WireWriter();
   private final Map<LogId, TailHashes> tailHashes = new HashMap<>();
 
   /** By log, the first uncompared offsets at the previous check. */
@@ -147,10 +150,10 @@ final class EntryComparator {
     }
     journal.sync(
         () -> {
-          for (Peer peer : getPeers(tail.segment.getNodeIds())) {
-            hashes.forEach(hash -> outbox.add(peer, hash, ENCODED_HASH_BYTES));
+          for (EntryHash hash : hashes) {
+            sendToPeers(tail, outbox, hash, ENCODED_HASH_BYTES);
+            handleHash(nodeId, hash);
           }
-          hashes.forEach(hash -> handleHash(nodeId, hash));
         });
   }
 
@@ -235,8 +238,7 @@ final class EntryComparator {
           () -> {
             if (isOpen(replica, epoch)) {
               replica.addEvidence(epoch, CommitEvidence.ofConfirmation(compared.offset()));
-              getPeers(tail.segment.getNodeIds())
-                  .forEach(peer -> offsetOutbox.add(peer, compared, ENCODED_OFFSET_BYTES));
+              sendToPeers(tail, offsetOutbox, compared, ENCODED_OFFSET_BYTES);
             }
           });
     }
@@ -360,11 +362,22 @@ final class EntryComparator {
         log, (_, known) -> known != null && known.epoch == epoch ? known : new TailHashes(epoch));
   }
 
+  private <T> void sendToPeers(SegmentTail tail, PeerOutbox<T> target, T item, int byteCount) {
+    for (WrittenLog.Replica peer : tail.segment.replicas()) {
+      if (peer.nodeId() != nodeId) {
+        target.add(context.network().getPeer(peer.nodeId()), item, byteCount);
+      }
+    }
+  }
+
   private List<Peer> getPeers(List<Integer> replicaIds) {
     return replicaIds.stream().filter(id -> id != nodeId).map(context.network()::getPeer).toList();
   }
 
   ByteBuffer computeHash(LogEntry entry) {
-    return ByteBuffer.wrap(digest.digest(ENTRY_CODEC.encode(entry)));
+    encodedEntry.reset();
+    ENTRY_CODEC.encode(entry, encodedEntry);
+    digest.update(encodedEntry.getBuffer(), 0, encodedEntry.size());
+    return ByteBuffer.wrap(digest.digest());
   }
 }
