@@ -1,6 +1,8 @@
 package io.sealflow.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import io.sealflow.protocol.batch.WideVectors;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
@@ -157,6 +159,15 @@ public final class NodeJvm {
     }
     options.addAll(settings.javaOptions());
     return options;
+  }
+
+  /** Sets {@link WideVectors#PROPERTY} for this JVM. Only x86 has the option that it reads. */
+  static void detectWideVectors() {
+    if (Set.of("amd64", "x86_64").contains(System.getProperty("os.arch"))) {
+      var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+      boolean hasAvx512 = Integer.parseInt(diagnostics.getVMOption("UseAVX").getValue()) >= 3;
+      System.getProperties().putIfAbsent(WideVectors.PROPERTY, Boolean.toString(hasAvx512));
+    }
   }
 
   private static List<String> findOwnOptions(String prefix) {

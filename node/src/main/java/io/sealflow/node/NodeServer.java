@@ -97,6 +97,7 @@ public final class NodeServer {
   public static void run(ClusterFile cluster, String name)
       throws IOException, InterruptedException {
     JdkRelease.requireSupportedVersion(Runtime.version());
+    NodeJvm.detectWideVectors();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     List<NodeSpec> nodes = HostNodes.getProcessNodes(cluster, name);
     HeapMonitor heapMonitor = new HeapMonitor(nodes.size());

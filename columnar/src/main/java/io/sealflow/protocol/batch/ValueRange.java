@@ -6,6 +6,20 @@ public record ValueRange(long min, long max) {
 
   /** Returns the range of the first {@code count} values, or 0 to 0 if there is none. */
   public static ValueRange of(long[] values, int count) {
+    return WideVectors.ARE_AVAILABLE ? reduceValues(values, count) : scanValues(values, count);
+  }
+
+  static ValueRange reduceValues(long[] values, int count) {
+    long min = count == 0 ? 0 : values[0];
+    long max = min;
+    for (int index = 0; index < count; index++) {
+      min = Math.min(min, values[index]);
+      max = Math.max(max, values[index]);
+    }
+    return new ValueRange(min, max);
+  }
+
+  static ValueRange scanValues(long[] values, int count) {
     long min = count == 0 ? 0 : values[0];
     long max = min;
     for (int index = 0; index < count; index++) {

@@ -1,6 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.protocol.batch.ArrayArena;
+import io.sealflow.protocol.batch.WideVectors;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,18 @@ public final class Bitmaps {
 
   /** Returns the rows whose value is below {@code min} or above {@code max}, which is not less. */
   public static long[] findRowsOutside(long[] values, long min, long max, int rowCount) {
+    return findRowsOutside(values, min, max, rowCount, WideVectors.ARE_AVAILABLE);
+  }
+
+  static long[] findRowsOutside(
+      long[] values, long min, long max, int rowCount, boolean usesFlags) {
     long[] bits = createEmpty(rowCount);
     long range = max - min;
     int fullWordCount = rowCount >>> 6;
-    for (int word = 0; word < fullWordCount; word++) {
+    if (usesFlags) {
+      RowFlags.findRowsOutside(values, min, range, bits, fullWordCount);
+    }
+    for (int word = 0; !usesFlags && word < fullWordCount; word++) {
       long result = 0;
       for (int bit = 0; bit < Long.SIZE; bit++) {
         result |= getExcessMask(values[(word << 6) + bit] - min, range) & BITS[bit];
@@ -88,7 +97,7 @@ public final class Bitmaps {
   }
 
   /** Returns -1 if {@code value > limit}, unsigned, and otherwise 0 (Hacker's Delight, 2-12). */
-  private static long getExcessMask(long value, long limit) {
+  static long getExcessMask(long value, long limit) {
     return ((~limit & value) | ((~limit | value) & (limit - value))) >> 63;
   }
 

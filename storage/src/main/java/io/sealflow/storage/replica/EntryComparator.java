@@ -2,9 +2,8 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.log.WrittenLog;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.logclient.writer.PeerOutbox;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
@@ -19,6 +18,7 @@ import io.sealflow.protocol.log.LogMessages.FetchEntries;
 import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.LogMessages.UncomparedEntry;
 import io.sealflow.protocol.log.ProducerState;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.storage.journal.Journal;
 import java.nio.ByteBuffer;
