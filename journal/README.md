@@ -91,6 +91,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [The HTTP server](http-server.md)
 - [Deciding whether a poison record has been delivered](input-frontier.md)
 - [Fusing custom components without sharing their failures](fused-components.md)
+- [Halving the CPU of the 60-component example](cpu.md)
 - [Grouping the pairs of an interval join by their right time](interval-join-right-time.md)
 - [One outlying event time in a Kafka import](kafka-outlying-times.md)
 - [`produce` recognizes grown and renamed files](known-files.md)

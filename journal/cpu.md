@@ -1,0 +1,71 @@
+# Halving the CPU of the 60-component example
+
+The target was half of release 25aab069's CPU and 10 GiB for `pivara`, five times the peer's events per CPU-second for `main`, and restricted writers with TLS within 15% of the
+default. **All were missed.**
+
+## Result
+
+Three alternating, verified runs of each commit on an idle virtual machine with 32 vCPUs. A `pivara` cluster had 22 of them, and a `main` cluster ran beside it on the others, which
+raises both figures:
+
+    bin/sealflow bench --workload pivara --warm-up 48 --duration 30 --event-start 2026-01-01T12:00:40Z
+    bin/sealflow bench --warm-up 20 --duration 18 [--tls --producer-credentials]
+
+| At 2M events/s | 25aab069 | With the changes below |
+|---|---|---|
+| `pivara`, server cores | 9.24, 9.50, 9.84 | 8.75, 8.32, 8.43 |
+| Of which workers; ingest | 6.5-6.9; 2.6-2.8 | 5.7-6.1; 2.4-2.5 |
+| `pivara`, peak memory in GiB | 16.5-16.6 | 13.8 |
+| `pivara`, hold p99 in s | 1.57-1.61 | 1.48-1.51 |
+| `main`, server cores | 1.83, 1.89, 1.96 | 1.72, 1.65, 1.93 |
+| `main` with `--tls` | 1.81, 1.80, 1.89 | |
+| `main` with `--tls --producer-credentials` | | 2.29, 2.17, 2.24 |
+
+The later commit also has all other work since that release, such as the state store.
+
+## Each change
+
+The development machine ran at load averages of 15 to 160, so these are shares of single profiles, or pairs of single-threaded runs. ENGINE is `EngineBenchmark pivara` with a third of the load,
+in ns for each event and replica; 100 ns are 0.6 cores.
+
+| Change | By itself |
+|---|---|
+| A zone's workers in one JVM | The workers' compilers fell from 0.46 to 0.16 cores, 50 to 70 s after the start |
+| [Fusing the two card components](fused-components.md) | The workers' event loops fell from 5.0 to 4.1 cores, together with the next two. Probes of custom tables: 0.63 to 0.44 in a pair of clusters |
+| Spans of up to 32,768 rows for origins with many feeds | Workers' message handling fell from 0.29 to 0.17 cores. Evaluation on ingest nodes did not change |
+| Sorting microseconds that are whole milliseconds as such | With fusion, sorting fell from 0.31 to 0.18 cores. Such times had seemed too distinct to be packed with the next key |
+| Merging digests without a point for each event | 0.13 to about 0.06 cores. What remains are cache misses on each log's state |
+| Ranges and comparisons in forms that C2 vectorizes with AVX-512 | ENGINE: the feeds 97 to 84 ns. For each value, a range takes 0.08 ns instead of 0.39, and a comparison 0.20 instead of 0.46. With AVX2 they take 0.98 and 0.71, so a node selects the form |
+| Hashing a restricted writer's entries in a reused buffer | Not measured; the copy was 2% of the ingest profile |
+
+## Tried without gain, or not built
+
+| Idea | Result |
+|---|---|
+| The JVM's default inlining limits | ENGINE: 630 against 575 ns |
+| One feed for the two merchant aggregates (`combine=false`) | ENGINE: they save 10 ns, and `currency_minutes` loses as much. Combining per component within a shared feed was not built |
+| A generated loop for each custom component | Not built. The interface call is 4 ns of ENGINE; a prototype with forced inlining gained 22 ns there, and nothing on nodes |
+| The Vector API | Not built. It is an incubator module, which every JVM would have to load with a warning. The two loops above needed none |
+| Single shards for low-rate stages by default | Not built. No rule tells `validation_result = 'valid'` from `channel = 'atm'` before there is data, and a wrong guess caps throughput |
+| Each log evaluated in one zone only | Not built. It would send all rows across zones |
+
+## What separates it from the target
+
+Cores in one profile of `pivara` by itself, which sampled 6.3 of the 7.3 cores that the operating system counted. The floor is a hand-written loop for the same job, without I/O.
+
+| Part | Now | Floor |
+|---|---|---|
+| Hash probes | 0.85 | 0.30 |
+| Custom callbacks, thresholds and aggregates | 1.2 | 0.20 |
+| Lanes and sorting | 0.5 | 0.22 |
+| Checkpoints | 0.3 | |
+| Workers' messages, timers and decoding | 0.9 | 0.05 |
+| Evaluating and encoding feeds, on three replicas | 1.05 | 0.25 |
+| Appends, syncs and sockets of ingest nodes | 0.65 | |
+| Compilers, collectors and controllers | 0.45 | |
+
+ENGINE alone takes about 575 ns, or 3.5 cores, and its profile is flat: after the cache misses of probes, no method has 5%. So 4.7 cores would leave 1.2 for everything else, of which
+appends, checkpoints and controllers take that much. Halving needs a stage compiled into one loop, without columns between its operators, and not further kernels.
+
+For restricted writers, ingest nodes take 0.45 cores more. Hashing and comparing are about a fifth of their profile, and each round of appends needs a second sync and two more rounds of
+messages. Letting the confirmation wait for the next group commit is untried; it would delay those entries' readers by a batch interval.
