@@ -18,6 +18,7 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.FinishedShard;
 import io.sealflow.worker.handover.ParentCopies;
+import io.sealflow.worker.handover.ParentCopies.StagedFiles;
 import io.sealflow.worker.lookup.LookupServer;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.poison.VoteRecovery;
@@ -206,7 +207,7 @@ final class LocalShards {
         _ ->
             openCheckpoint(
                 id,
-                Objects.requireNonNullElseGet(parentCopies.takeStore(id), () -> createStore(id))));
+                Objects.requireNonNullElseGet(parentCopies.takeFiles(id), () -> new StagedFiles(createStore(id), null))));
   }
 
   private VoteRecovery.Origin findOrigin(ShardId id) {
@@ -222,16 +223,13 @@ final class LocalShards {
     finishedShards.put(
         id, new FinishedShard(createContext(id), resources.computedLogs(), committedOffsets));
     if (getState(id) == PipelineVersion.State.HANDOVER) {
-      finalCheckpoints.computeIfAbsent(id, _ -> openCheckpoint(id, store));
+      finalCheckpoints.computeIfAbsent(id, _ -> openCheckpoint(id, new StagedFiles(store, null)));
     } else {
       store.deleteCheckpoint();
     }
   }
 
-  private FinalCheckpoint openCheckpoint(ShardId id, CheckpointStore store) {
-    return new FinalCheckpoint(
-        createContext(id),
-        store,
+  private FinalCheckpoint openCheckpoint(ShardId id, StagedFiles files) { return new FinalCheckpoint(createContext(id), files,
         resources.scheduler(),
         () -> hosts.values().forEach(ShardHost::onReady));
   }

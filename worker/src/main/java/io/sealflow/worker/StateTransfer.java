@@ -136,7 +136,11 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     }
   }
 
-  boolean isNeededForQuorum() {
+  /** A lagging replica will have no final checkpoint, so its files are of no use to a child. */
+@Override
+public boolean offersCheckpoint(int nodeId) {return context.getPeerNodes().contains(nodeId) || context.isSwitching() || isNeededForQuorum();}
+
+boolean isNeededForQuorum() {
     return lag.isNeededForQuorum(getPosition());
   }
 

@@ -140,7 +140,10 @@ public final class CheckpointDownload {
     }
   }
 
-  /** Returns whether a usable checkpoint has been chosen. */
+  /** Returns the node whose checkpoint has last been chosen. */
+public int getSourceNode() {return sourceNode;}
+
+/** Returns whether a usable checkpoint has been chosen. */
   public boolean hasSource() {
     return manifest != null;
   }

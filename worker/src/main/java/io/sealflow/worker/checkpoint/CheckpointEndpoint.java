@@ -18,7 +18,10 @@ public interface CheckpointEndpoint {
 
   @Nullable CheckpointDownload getDownload();
 
-  /** Handles a {@link CheckpointMessages.CorruptionReport}. */
+  /** Returns whether {@code nodeId} learns of this node's checkpoint. */
+default boolean offersCheckpoint(int nodeId) {return true;}
+
+/** Handles a {@link CheckpointMessages.CorruptionReport}. */
   default void onCorruptionReport(Manifest.StoredFile stateFile) {}
 
   /** Passes each of {@link CheckpointMessages} to the endpoint of its shard, if there is one. */
@@ -37,7 +40,7 @@ public interface CheckpointEndpoint {
     network.setHandler(
         ManifestRequest.class,
         (peer, request) ->
-            withServer.accept(request.shard(), server -> server.onManifestRequest(peer, request)));
+            Optional.ofNullable(endpoints.apply(request.shard())).filter(endpoint -> endpoint.offersCheckpoint(peer.getNodeId())).map(CheckpointEndpoint::getServer).ifPresent(server -> server.onManifestRequest(peer, request)));
     network.setHandler(
         ChunkRequest.class,
         (peer, request) ->

@@ -30,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * nodes, and downloaded once if shards of this node need it.
  */
 public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDownload.Listener {
-  private final ShardContext context;
+  /** The node whose files are staged is asked for about 0.5 s before another. */
+private static final int STAGED_SOURCE_REQUEST_COUNT = 3;
+
+private final ShardContext context;
   private final CheckpointStore store;
   private final CheckpointServer server;
   private final Runnable onAvailable;
+private final @Nullable Integer stagedSourceNode;
   private @Nullable CheckpointDownload download;
   private boolean isLoaded;
   private boolean isRequested;
@@ -43,11 +47,12 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   private final AtomicInteger lastCorruptCopy = new AtomicInteger(-1);
 
-  /** Creates the copy; {@code store} may hold any checkpoint of the shard, or none. */
+  /** Creates the copy; the store of {@code files} may hold any checkpoint of the shard, or none. */
   public FinalCheckpoint(
-      ShardContext context, CheckpointStore store, ShardScheduler scheduler, Runnable onAvailable) {
+      ShardContext context, ParentCopies.StagedFiles files, ShardScheduler scheduler, Runnable onAvailable) {
     this.context = context;
-    this.store = store;
+    store = files.store();
+stagedSourceNode = files.sourceNode();
     this.onAvailable = onAvailable;
     server = new CheckpointServer(context.node(), store, scheduler, false);
     if (isUsable(store.getManifest())) {
@@ -139,17 +144,18 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   @Override
   public List<Integer> getSourceNodes() {
-    return getSourceNodes(context, copyNumber);
+    return getSourceNodes(context, copyNumber, copyNumber == 0 ? stagedSourceNode : null, STAGED_SOURCE_REQUEST_COUNT);
   }
 
-  /** Prefers live nodes, and spreads the readers over them. */
-  static List<Integer> getSourceNodes(ShardContext context, int copyNumber) {
+  /** Prefers live nodes, and spreads the readers over them. A live {@code preferredNode} comes first, {@code requestCount} times. */
+static List<Integer> getSourceNodes(ShardContext context, int copyNumber, @Nullable Integer preferredNode, int requestCount) {
     List<Integer> nodes = new ArrayList<>(context.getPeerNodes());
     Collections.rotate(nodes, context.node().node().id() + copyNumber);
     nodes.sort(
         (first, second) ->
             Boolean.compare(context.metadata().isLive(second), context.metadata().isLive(first)));
-    return nodes;
+if (preferredNode != null && nodes.contains(preferredNode) && context.metadata().isLive(preferredNode)) {nodes.addAll(0, Collections.nCopies(requestCount, preferredNode));}
+return nodes;
   }
 
   /** A replica that took no part in the switch may hold an earlier or a later checkpoint. */

@@ -26,14 +26,34 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the checkpoints of parents to this node while they still run. The files stay staged, so
- * the download of a final checkpoint gets only those that have been added since.
+ * Copies the checkpoints of parents to this node while they still run. The files stay staged, so each further round, and then the download of the final checkpoint, gets only those that have been added since.
  */
 public final class ParentCopies {
+  /** After a round of at most about 1 s, little is left for the pause. */
+  private static final int MAX_FINAL_ROUND_TICKS = 6;
+
+  /** State that changes as fast as it is copied never gets such a round. */
+  private static final int MAX_AWAITED_ROUND_COUNT = 6;
+
+  /** Replicas have different files, so the source is asked for about 2 s before another. */
+  private static final int SOURCE_REQUEST_COUNT = 12;
+
+  /**
+   * What a copy leaves for the download of the final checkpoint.
+   *
+   * @param sourceNode the node whose files are staged, or null
+   */
+  public record StagedFiles(CheckpointStore store, @Nullable Integer sourceNode) {}
+
   private static final class Copy implements CheckpointEndpoint, CheckpointDownload.Listener {
     final ShardContext context;
     final CheckpointStore store;
     @Nullable CheckpointDownload download;
+    @Nullable Integer sourceNode;
+    
+    int roundCount;
+    int roundTickCount;
+    boolean isComplete;
 
     Copy(ShardContext context, CheckpointStore store) {
       this.context = context;
@@ -41,35 +61,41 @@ public final class ParentCopies {
       download = new CheckpointDownload(context.node(), context.id(), store, this);
     }
 
-    @Override
-    public @Nullable CheckpointServer getServer() {
-      return null;
+    void onTick() {
+      if (download == null) {
+        roundTickCount = 0;
+        download = new CheckpointDownload(context.node(), context.id(), store, this);
+      } else {
+        roundTickCount++;
+        download.onTick();
+      }
     }
 
     @Override
-    public @Nullable CheckpointDownload getDownload() {
-      return download;
-    }
+    public @Nullable CheckpointServer getServer() {return null;}
+
+    @Override
+    public @Nullable CheckpointDownload getDownload() {return download;}
 
     @Override
     public List<Integer> getSourceNodes() {
-      return FinalCheckpoint.getSourceNodes(context, 0);
+      return FinalCheckpoint.getSourceNodes(context, 0, sourceNode, SOURCE_REQUEST_COUNT);
     }
 
     @Override
-    public boolean isUsable(Manifest manifest) {
-      return true;
-    }
+    public boolean isUsable(Manifest manifest) {return true;}
+
+    @Override
+    public void onChunkReceived() {sourceNode = Objects.requireNonNull(download).getSourceNode();}
 
     @Override
     public void onDownloaded(Manifest manifest) {
       download = null;
+      isComplete |= roundTickCount <= MAX_FINAL_ROUND_TICKS || ++roundCount >= MAX_AWAITED_ROUND_COUNT;
     }
 
     @Override
-    public void onDiskFull() {
-      download = null;
-    }
+    public void onDiskFull() {isComplete = true;}
   }
 
   private final int nodeId;
@@ -97,7 +123,7 @@ public final class ParentCopies {
           metadata.getShardState(id.stage(), id.shard()) == PipelineVersion.State.HANDOVER
               && !isStoredHere(id);
       if (!parents.contains(id) && !isHandedOver) {
-        Objects.requireNonNull(takeStore(id)).deleteStagedFiles();
+        Objects.requireNonNull(takeFiles(id)).store.deleteStagedFiles();
       }
     }
     parents.forEach(
@@ -126,33 +152,29 @@ public final class ParentCopies {
     return metadata.getShardNodes(id.stage(), id.shard()).contains(nodeId);
   }
 
-  /** Ends the copy of {@code id}, and returns its store, or null if there is none. */
-  public @Nullable CheckpointStore takeStore(ShardId id) {
+  /** Ends the copy of {@code id}, and returns its files, or null if there is none. */
+public @Nullable StagedFiles takeFiles(ShardId id) {
     Copy copy = copies.remove(id);
     if (copy == null) {
       return null;
     }
     copy.store.cancelOperations();
-    return copy.store;
+    return new StagedFiles(copy.store, copy.sourceNode);
   }
 
   public @Nullable CheckpointEndpoint findEndpoint(ShardId id) {
     return copies.get(id);
   }
 
-  /** Returns the placement keys of the parents whose copies have ended. */
+  /** Returns the placement keys of the parents whose copies are recent. */
   public Set<RecordKey> getCopiedParents() {
     return copies.entrySet().stream()
-        .filter(entry -> entry.getValue().download == null)
+        .filter(entry -> entry.getValue().isComplete)
         .map(entry -> ShardPlacement.getKey(entry.getKey().stage(), entry.getKey().shard()))
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public void onTick() {
-    for (Copy copy : copies.values()) {
-      if (copy.download != null) {
-        copy.download.onTick();
-      }
-    }
+    copies.values().stream().filter(copy -> Resharding.findRunning(metadata, copy.context.id().stage()) != null).forEach(Copy::onTick);
   }
 }

@@ -16,17 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one run of a parent's replica through a {@link Resharding}, and decides where it stops. */
 public final class ReshardingParticipant {
-  /** A flush only shortens the pause, so one that makes no headway is not awaited for longer. */
-  private static final Duration FLUSH_TIMEOUT = Duration.ofMinutes(1);
-
-  /** A snapshot writes this much state in a few milliseconds. */
-  private static final long MIN_FLUSHED_BYTES = 8 << 20;
-
-  /**
-   * Active keys change again, so a flush ends when the changed state has not fallen for this long.
-   */
-  private static final Duration FLUSH_STALL_TIME = Duration.ofSeconds(1);
-
   /** A running replica. */
   public interface Target extends BarrierParticipant.Target {
     boolean isAtBoundary();
@@ -36,21 +25,15 @@ public final class ReshardingParticipant {
 
   /** This run's part in one attempt. */
   private static final class Attempt {
-    Resharding record;
-    long phaseStartNanos;
+    final StateFlush flush;
+Resharding record; long phaseStartNanos;
 
-    /** The first checkpoint that begins after the flush; 0 before that has ended. */
-    long flushCheckpointNumber;
-
-    // The least changed state so far, and the time into the phase at which it was reached.
-    long minDirtyBytes = Long.MAX_VALUE;
-    Duration minDirtyTime = Duration.ZERO;
-
-    boolean isFlushed;
+    
     boolean hasBarrier;
     boolean isAbandoned;
 
-    Attempt(Resharding record, long nowNanos) {
+    Attempt(Resharding record, StateFlush flush, long nowNanos) {
+this.flush = flush;
       this.record = record;
       phaseStartNanos = nowNanos;
     }
@@ -98,17 +81,17 @@ public final class ReshardingParticipant {
         context.hasCorrection()
             ? null
             : Resharding.findRunning(context.metadata(), context.id().stage());
-    target.getEngine().setHandoverPending(running != null);
+    
     boolean hasChanged = false;
     if (attempt != null && (running == null || running.attemptId() != attempt.record.attemptId())) {
-      attempt = null;
-      hasChanged = liftLimit();
+      attempt.flush.close();
+attempt = null; hasChanged = liftLimit();
     }
     if (running == null) {
       return hasChanged;
     }
     long nowNanos = context.node().loop().getMonotonicNanos();
-    Attempt current = attempt == null ? new Attempt(running, nowNanos) : attempt;
+    Attempt current = attempt == null ? new Attempt(running, new StateFlush(target.getEngine(), checkpointer, nowNanos), nowNanos) : attempt;
     attempt = current;
     if (running.phase().isSwitching() != current.record.phase().isSwitching()) {
       current.phaseStartNanos = nowNanos;
@@ -116,8 +99,8 @@ public final class ReshardingParticipant {
     current.record = running;
     Duration elapsed = Duration.ofNanos(nowNanos - current.phaseStartNanos);
     if (!running.phase().isSwitching()) {
-      advanceFlush(current, elapsed);
-      return hasChanged;
+      if (current.flush.advance(nowNanos)) {context.listener().onReady();}
+return hasChanged;
     }
     // A leader would have cancelled it by now. Before this phase, no final checkpoint is reported.
     current.isAbandoned |=
@@ -135,34 +118,6 @@ public final class ReshardingParticipant {
     boolean hadLimit = limit != null;
     limit = null;
     return hadLimit;
-  }
-
-  private void advanceFlush(Attempt current, Duration elapsed) {
-    if (current.flushCheckpointNumber == 0) {
-      if (elapsed.compareTo(FLUSH_TIMEOUT) <= 0 && isWritingState(current, elapsed)) {
-        return;
-      }
-      current.flushCheckpointNumber = checkpointer.getStartedCount() + 1;
-    }
-    current.isFlushed |=
-        checkpointer.getInstalledNumber() >= current.flushCheckpointNumber
-            || checkpointer.isCheckpointCurrent(List.of())
-            || checkpointer.isDiskFull()
-            || elapsed.compareTo(FLUSH_TIMEOUT) > 0;
-    if (!current.isFlushed) {
-      checkpointer.expediteCheckpoint(List.of());
-      context.listener().onReady();
-    }
-  }
-
-  private boolean isWritingState(Attempt current, Duration elapsed) {
-    long dirtyBytes = target.getEngine().getDirtyBytes();
-    if (dirtyBytes < current.minDirtyBytes - MIN_FLUSHED_BYTES) {
-      current.minDirtyBytes = dirtyBytes;
-      current.minDirtyTime = elapsed;
-    }
-    return dirtyBytes > MIN_FLUSHED_BYTES
-        && elapsed.minus(current.minDirtyTime).compareTo(FLUSH_STALL_TIME) < 0;
   }
 
   /** A shard that inherits an order ends with its input log, and needs no barrier of its own. */
@@ -223,7 +178,7 @@ public final class ReshardingParticipant {
       return null;
     }
     boolean isSwitching = current.record.phase().isSwitching();
-    State state = current.isFlushed ? State.FLUSHED : State.RUNNING;
+    State state = current.flush.isComplete() ? State.FLUSHED : State.RUNNING;
     if (isSwitching && isDrained(current)) {
       boolean isFinal =
           current.record.phase() == Phase.CHECKPOINTING
