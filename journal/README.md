@@ -48,7 +48,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [A million sealed keys](single-key-seals.md)
 - [Placement and truncation during a recovery](placement.md)
 - [The format of cuts, and buffering for them](cuts.md)
-- [Replacing a running pipeline](replacement.md)
+- [Replacing a running pipeline](replacement.md), and [resharding one stage](resharding.md)
 
 ## Feeds and recovery
 

@@ -7,10 +7,12 @@ import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.batch.Batch;
@@ -116,6 +118,8 @@ class CatchUpTest {
   private long diskReserveBytes;
   private int stuckProducerCount;
   private int snapshotMillis;
+  private int idleShardCount;
+  private ReplacementClient replacements;
   private AdminClient admin;
   private long sentCount;
   private long eventTimeMillis;
@@ -322,6 +326,44 @@ class CatchUpTest {
     assertEvaluationCountBelow(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ALERTS"})
+  void secondShardDoublesTheThroughputWithoutAPauseDespiteABacklogOfAMinute(Job job) {
+    layout = new ClusterLayout(3, 3, 6);
+    idleShardCount = 1;
+    startJob(job);
+    int capacity = CAPACITY / 10;
+    getNodes(NodeRole.WORKER).forEach(node -> node.setCpuSpeed(0.1));
+    runLoad(4 * capacity, 22);
+    assertThat(sentCount - getDeliveredCount()).isGreaterThan(60L * capacity);
+    idleShardCount = 0;
+    var status = await(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            await(admin.downloadBundle(status.deployment())),
+            createBundle(job),
+            CheckedChange.Overrides.NONE);
+
+    CompletableFuture<?> resharding =
+        replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
+    for (int second = 0; second < 20; second += 5) {
+      assertThat(measureThroughput(capacity, 5)).isGreaterThan(capacity / 2);
+    }
+
+    assertThat(resharding).isCompleted();
+    assertThat(measureThroughput(capacity, 20)).isGreaterThan(2L * capacity * 8 / 10);
+    runLoad(0, 40);
+    assertCurrent();
+  }
+
+  /** Returns the events a second that the sinks get under the load {@code eventsPerSecond}. */
+  private long measureThroughput(int eventsPerSecond, int seconds) {
+    long startCount = getDeliveredCount();
+    runLoad(eventsPerSecond, seconds);
+    return (getDeliveredCount() - startCount) / seconds;
+  }
+
   private void startJob(Job job) {
     CompiledPipeline.Compiler compiler = new PipelineCompiler();
     SealflowClient client =
@@ -341,6 +383,7 @@ class CatchUpTest {
                             snapshotMillis))
             .connect(simulation.addClient());
     admin = client.getAdminClient();
+    replacements = new ReplacementClient(client);
     Bundle bundle = createBundle(job);
     await(admin.deploy(bundle, compiler.compile(bundle).getTopology()));
     for (String sink : job.getSinks()) {
@@ -358,7 +401,7 @@ class CatchUpTest {
             PlannerOptions.COMBINE,
             "false",
             PlannerOptions.SHARDS,
-            String.valueOf(layout.workerCount() / 3)));
+            String.valueOf(layout.workerCount() / 3 - idleShardCount)));
   }
 
   private void runLoad(int eventsPerSecond, int seconds) {

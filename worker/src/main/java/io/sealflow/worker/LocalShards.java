@@ -207,7 +207,8 @@ final class LocalShards {
         _ ->
             openCheckpoint(
                 id,
-                Objects.requireNonNullElseGet(parentCopies.takeFiles(id), () -> new StagedFiles(createStore(id), null))));
+                Objects.requireNonNullElseGet(
+                    parentCopies.takeFiles(id), () -> new StagedFiles(createStore(id), null))));
   }
 
   private VoteRecovery.Origin findOrigin(ShardId id) {
@@ -229,7 +230,10 @@ final class LocalShards {
     }
   }
 
-  private FinalCheckpoint openCheckpoint(ShardId id, StagedFiles files) { return new FinalCheckpoint(createContext(id), files,
+  private FinalCheckpoint openCheckpoint(ShardId id, StagedFiles files) {
+    return new FinalCheckpoint(
+        createContext(id),
+        files,
         resources.scheduler(),
         () -> hosts.values().forEach(ShardHost::onReady));
   }

@@ -137,10 +137,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   }
 
   /** A lagging replica will have no final checkpoint, so its files are of no use to a child. */
-@Override
-public boolean offersCheckpoint(int nodeId) {return context.getPeerNodes().contains(nodeId) || context.isSwitching() || isNeededForQuorum();}
+  @Override
+  public boolean offersCheckpoint(int nodeId) {
+    return context.getPeerNodes().contains(nodeId) || context.isSwitching() || isNeededForQuorum();
+  }
 
-boolean isNeededForQuorum() {
+  boolean isNeededForQuorum() {
     return lag.isNeededForQuorum(getPosition());
   }
 

@@ -11,6 +11,7 @@ import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.testkit.history.HistoryRecord;
 import io.sealflow.testkit.workload.Workload;
@@ -148,9 +149,13 @@ final class ReplacementDriver implements AutoCloseable {
   }
 
   private boolean hasBarrier() {
-    ReplacementStatus status = replacements.getStatus().join().replacement();
-    return status != null
-        && status.phase().isSwitching()
-        && status.phase() != Replacement.Phase.PAUSING;
+    VersionStatus status = replacements.getStatus().join();
+    ReplacementStatus replacement = status.replacement();
+    return (replacement != null
+            && replacement.phase().isSwitching()
+            && replacement.phase() != Replacement.Phase.PAUSING)
+        || status.layout().reshardings().stream()
+            .anyMatch(
+                each -> each.phase().isSwitching() && each.phase() != Resharding.Phase.PAUSING);
   }
 }

@@ -141,9 +141,11 @@ public final class CheckpointDownload {
   }
 
   /** Returns the node whose checkpoint has last been chosen. */
-public int getSourceNode() {return sourceNode;}
+  public int getSourceNode() {
+    return sourceNode;
+  }
 
-/** Returns whether a usable checkpoint has been chosen. */
+  /** Returns whether a usable checkpoint has been chosen. */
   public boolean hasSource() {
     return manifest != null;
   }

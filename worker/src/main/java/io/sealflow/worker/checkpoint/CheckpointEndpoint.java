@@ -19,9 +19,11 @@ public interface CheckpointEndpoint {
   @Nullable CheckpointDownload getDownload();
 
   /** Returns whether {@code nodeId} learns of this node's checkpoint. */
-default boolean offersCheckpoint(int nodeId) {return true;}
+  default boolean offersCheckpoint(int nodeId) {
+    return true;
+  }
 
-/** Handles a {@link CheckpointMessages.CorruptionReport}. */
+  /** Handles a {@link CheckpointMessages.CorruptionReport}. */
   default void onCorruptionReport(Manifest.StoredFile stateFile) {}
 
   /** Passes each of {@link CheckpointMessages} to the endpoint of its shard, if there is one. */
@@ -40,7 +42,10 @@ default boolean offersCheckpoint(int nodeId) {return true;}
     network.setHandler(
         ManifestRequest.class,
         (peer, request) ->
-            Optional.ofNullable(endpoints.apply(request.shard())).filter(endpoint -> endpoint.offersCheckpoint(peer.getNodeId())).map(CheckpointEndpoint::getServer).ifPresent(server -> server.onManifestRequest(peer, request)));
+            Optional.ofNullable(endpoints.apply(request.shard()))
+                .filter(endpoint -> endpoint.offersCheckpoint(peer.getNodeId()))
+                .map(CheckpointEndpoint::getServer)
+                .ifPresent(server -> server.onManifestRequest(peer, request)));
     network.setHandler(
         ChunkRequest.class,
         (peer, request) ->

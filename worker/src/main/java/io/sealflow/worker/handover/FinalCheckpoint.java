@@ -31,13 +31,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDownload.Listener {
   /** The node whose files are staged is asked for about 0.5 s before another. */
-private static final int STAGED_SOURCE_REQUEST_COUNT = 3;
+  private static final int STAGED_SOURCE_REQUEST_COUNT = 3;
 
-private final ShardContext context;
+  private final ShardContext context;
   private final CheckpointStore store;
   private final CheckpointServer server;
   private final Runnable onAvailable;
-private final @Nullable Integer stagedSourceNode;
+  private final @Nullable Integer stagedSourceNode;
   private @Nullable CheckpointDownload download;
   private boolean isLoaded;
   private boolean isRequested;
@@ -49,10 +49,13 @@ private final @Nullable Integer stagedSourceNode;
 
   /** Creates the copy; the store of {@code files} may hold any checkpoint of the shard, or none. */
   public FinalCheckpoint(
-      ShardContext context, ParentCopies.StagedFiles files, ShardScheduler scheduler, Runnable onAvailable) {
+      ShardContext context,
+      ParentCopies.StagedFiles files,
+      ShardScheduler scheduler,
+      Runnable onAvailable) {
     this.context = context;
     store = files.store();
-stagedSourceNode = files.sourceNode();
+    stagedSourceNode = files.sourceNode();
     this.onAvailable = onAvailable;
     server = new CheckpointServer(context.node(), store, scheduler, false);
     if (isUsable(store.getManifest())) {
@@ -144,18 +147,30 @@ stagedSourceNode = files.sourceNode();
 
   @Override
   public List<Integer> getSourceNodes() {
-    return getSourceNodes(context, copyNumber, copyNumber == 0 ? stagedSourceNode : null, STAGED_SOURCE_REQUEST_COUNT);
+    return getSourceNodes(
+        context,
+        copyNumber,
+        copyNumber == 0 ? stagedSourceNode : null,
+        STAGED_SOURCE_REQUEST_COUNT);
   }
 
-  /** Prefers live nodes, and spreads the readers over them. A live {@code preferredNode} comes first, {@code requestCount} times. */
-static List<Integer> getSourceNodes(ShardContext context, int copyNumber, @Nullable Integer preferredNode, int requestCount) {
+  /**
+   * Prefers live nodes, and spreads the readers over them. A live {@code preferredNode} comes
+   * first, {@code requestCount} times.
+   */
+  static List<Integer> getSourceNodes(
+      ShardContext context, int copyNumber, @Nullable Integer preferredNode, int requestCount) {
     List<Integer> nodes = new ArrayList<>(context.getPeerNodes());
     Collections.rotate(nodes, context.node().node().id() + copyNumber);
     nodes.sort(
         (first, second) ->
             Boolean.compare(context.metadata().isLive(second), context.metadata().isLive(first)));
-if (preferredNode != null && nodes.contains(preferredNode) && context.metadata().isLive(preferredNode)) {nodes.addAll(0, Collections.nCopies(requestCount, preferredNode));}
-return nodes;
+    if (preferredNode != null
+        && nodes.contains(preferredNode)
+        && context.metadata().isLive(preferredNode)) {
+      nodes.addAll(0, Collections.nCopies(requestCount, preferredNode));
+    }
+    return nodes;
   }
 
   /** A replica that took no part in the switch may hold an earlier or a later checkpoint. */

@@ -26,7 +26,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the checkpoints of parents to this node while they still run. The files stay staged, so each further round, and then the download of the final checkpoint, gets only those that have been added since.
+ * Copies the checkpoints of parents to this node while they still run. The files stay staged, so
+ * each further round, and then the download of the final checkpoint, gets only those that have been
+ * added since.
  */
 public final class ParentCopies {
   /** After a round of at most about 1 s, little is left for the pause. */
@@ -50,7 +52,7 @@ public final class ParentCopies {
     final CheckpointStore store;
     @Nullable CheckpointDownload download;
     @Nullable Integer sourceNode;
-    
+
     int roundCount;
     int roundTickCount;
     boolean isComplete;
@@ -72,10 +74,14 @@ public final class ParentCopies {
     }
 
     @Override
-    public @Nullable CheckpointServer getServer() {return null;}
+    public @Nullable CheckpointServer getServer() {
+      return null;
+    }
 
     @Override
-    public @Nullable CheckpointDownload getDownload() {return download;}
+    public @Nullable CheckpointDownload getDownload() {
+      return download;
+    }
 
     @Override
     public List<Integer> getSourceNodes() {
@@ -83,19 +89,26 @@ public final class ParentCopies {
     }
 
     @Override
-    public boolean isUsable(Manifest manifest) {return true;}
+    public boolean isUsable(Manifest manifest) {
+      return true;
+    }
 
     @Override
-    public void onChunkReceived() {sourceNode = Objects.requireNonNull(download).getSourceNode();}
+    public void onChunkReceived() {
+      sourceNode = Objects.requireNonNull(download).getSourceNode();
+    }
 
     @Override
     public void onDownloaded(Manifest manifest) {
       download = null;
-      isComplete |= roundTickCount <= MAX_FINAL_ROUND_TICKS || ++roundCount >= MAX_AWAITED_ROUND_COUNT;
+      isComplete |=
+          roundTickCount <= MAX_FINAL_ROUND_TICKS || ++roundCount >= MAX_AWAITED_ROUND_COUNT;
     }
 
     @Override
-    public void onDiskFull() {isComplete = true;}
+    public void onDiskFull() {
+      isComplete = true;
+    }
   }
 
   private final int nodeId;
@@ -153,7 +166,7 @@ public final class ParentCopies {
   }
 
   /** Ends the copy of {@code id}, and returns its files, or null if there is none. */
-public @Nullable StagedFiles takeFiles(ShardId id) {
+  public @Nullable StagedFiles takeFiles(ShardId id) {
     Copy copy = copies.remove(id);
     if (copy == null) {
       return null;
@@ -175,6 +188,8 @@ public @Nullable StagedFiles takeFiles(ShardId id) {
   }
 
   public void onTick() {
-    copies.values().stream().filter(copy -> Resharding.findRunning(metadata, copy.context.id().stage()) != null).forEach(Copy::onTick);
+    copies.values().stream()
+        .filter(copy -> Resharding.findRunning(metadata, copy.context.id().stage()) != null)
+        .forEach(Copy::onTick);
   }
 }

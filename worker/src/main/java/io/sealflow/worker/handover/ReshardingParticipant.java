@@ -26,14 +26,14 @@ public final class ReshardingParticipant {
   /** This run's part in one attempt. */
   private static final class Attempt {
     final StateFlush flush;
-Resharding record; long phaseStartNanos;
+    Resharding record;
+    long phaseStartNanos;
 
-    
     boolean hasBarrier;
     boolean isAbandoned;
 
     Attempt(Resharding record, StateFlush flush, long nowNanos) {
-this.flush = flush;
+      this.flush = flush;
       this.record = record;
       phaseStartNanos = nowNanos;
     }
@@ -81,17 +81,22 @@ this.flush = flush;
         context.hasCorrection()
             ? null
             : Resharding.findRunning(context.metadata(), context.id().stage());
-    
+
     boolean hasChanged = false;
     if (attempt != null && (running == null || running.attemptId() != attempt.record.attemptId())) {
       attempt.flush.close();
-attempt = null; hasChanged = liftLimit();
+      attempt = null;
+      hasChanged = liftLimit();
     }
     if (running == null) {
       return hasChanged;
     }
     long nowNanos = context.node().loop().getMonotonicNanos();
-    Attempt current = attempt == null ? new Attempt(running, new StateFlush(target.getEngine(), checkpointer, nowNanos), nowNanos) : attempt;
+    Attempt current =
+        attempt == null
+            ? new Attempt(
+                running, new StateFlush(target.getEngine(), checkpointer, nowNanos), nowNanos)
+            : attempt;
     attempt = current;
     if (running.phase().isSwitching() != current.record.phase().isSwitching()) {
       current.phaseStartNanos = nowNanos;
@@ -99,8 +104,10 @@ attempt = null; hasChanged = liftLimit();
     current.record = running;
     Duration elapsed = Duration.ofNanos(nowNanos - current.phaseStartNanos);
     if (!running.phase().isSwitching()) {
-      if (current.flush.advance(nowNanos)) {context.listener().onReady();}
-return hasChanged;
+      if (current.flush.advance(nowNanos)) {
+        context.listener().onReady();
+      }
+      return hasChanged;
     }
     // A leader would have cancelled it by now. Before this phase, no final checkpoint is reported.
     current.isAbandoned |=

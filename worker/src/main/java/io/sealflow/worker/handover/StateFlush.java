@@ -1,9 +1,9 @@
 package io.sealflow.worker.handover;
 
-import java.time.Duration;
-import io.sealflow.worker.checkpoint.Checkpointer;
-import java.util.List;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.worker.checkpoint.Checkpointer;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * Keeps the checkpoint of a running parent recent and its changed state small, so that little is
@@ -11,10 +11,15 @@ import io.sealflow.protocol.engine.StageEngine;
  * there is much of it, and then takes a checkpoint.
  */
 final class StateFlush {
-  /** Less changed state is restored in a fraction of a second, and keeps the children's caches warm. */
+  /**
+   * Less changed state is restored in a fraction of a second, and keeps the children's caches warm.
+   */
   private static final long MAX_DIRTY_BYTES = 32 << 20;
 
-  /** Active keys change again, so a write ends when the changed state has not fallen by this much for {@link #STALL_NANOS}. */
+  /**
+   * Active keys change again, so a write ends when the changed state has not fallen by this much
+   * for {@link #STALL_NANOS}.
+   */
   private static final long MIN_PROGRESS_BYTES = 2 << 20;
 
   private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
@@ -51,7 +56,8 @@ final class StateFlush {
     this.checkpointer = checkpointer;
     startNanos = nowNanos;
     nextCycleNanos = nowNanos;
-engine.setHandoverPending(true); }
+    engine.setHandoverPending(true);
+  }
 
   /** Returns whether further cycles would not shorten the pause. */
   boolean isComplete() {
@@ -71,12 +77,14 @@ engine.setHandoverPending(true); }
     if (step != Step.CHECKPOINTING) {
       return false;
     }
-    if (checkpointer.getInstalledNumber() < checkpointNumber && !checkpointer.isCheckpointCurrent(List.of())) {
+    if (checkpointer.getInstalledNumber() < checkpointNumber
+        && !checkpointer.isCheckpointCurrent(List.of())) {
       checkpointer.expediteCheckpoint(List.of());
       return true;
     }
     step = Step.WAITING;
-    isComplete |= ++cycleCount >= MAX_AWAITED_CYCLE_COUNT || engine.getDirtyBytes() <= MAX_DIRTY_BYTES;
+    isComplete |=
+        ++cycleCount >= MAX_AWAITED_CYCLE_COUNT || engine.getDirtyBytes() <= MAX_DIRTY_BYTES;
     return false;
   }
 

@@ -1,0 +1,26 @@
+# Resharding one stage
+
+A change of a shard count was a [replacement](replacement.md): all stages drained to one barrier, which waited until no shard had a backlog.
+So it failed when it was needed. Under overload the switch was cancelled, or paused all output for 81 s.
+[Resharding](../docs/resharding.md) describes the result.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Identity of the new shards | A new *generation* of the stage in the same pipeline version. Children get the next shard numbers, so every log id keeps one writer, and cursors only grow | A new version for the stage and everything downstream. The readers would restore their state although nothing about them changes |
+| The barrier | One for each group of parents with a common child | One for the stage. Under overload, the parents' backlogs differ, and every parent would wait for the slowest to reach the fastest |
+| Which reported positions count | Those of replicas that have computed again all that they may have voted for | Any two. A restarted replica is behind its own votes, so output beyond the barrier could be committed |
+| Children before the barrier | Hold copies of the files only | Children that already follow the input. They would need no final checkpoint, but a second way to hand over; not built |
+
+## Measurements
+
+Each is one run on a shared 32-core machine, with a load average of 30 to 48. Every output was verified.
+
+| Case | Result |
+|---|---|
+| Workers doubled under overload, with a backlog of 16 s | The command took 7 s. Throughput rose from 163,000 to about 308,000 events/s |
+| 50 million keys at 200,000 events/s, one shard to two, with one flush and one copy | Flush 33 s, copy 15 s, pause 3.3 s. Output was up to 22 s late, which **misses** the target of 2 s |
+
+During those 48 s the parent changed millions of keys, and compaction replaced the files that had been copied. Flush and copy are therefore repeated
+until little remains, at most four times before the pause.
