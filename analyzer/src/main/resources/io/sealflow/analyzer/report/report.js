@@ -179,7 +179,8 @@ function createOverview() {
       'Needs an order: no seal ends the wait, so all replicas follow one agreed arrival order.']),
     ...createSection('Need an order', ordered.map(([name, component]) => `\`${name}\`: ${component.placement}`)),
     ...createSection('Longest wait for seals, by sink',
-      Object.entries(report.sinks).map(([name, sink]) => `\`${name}\`: ${describeWait(sink)}`)),
+      Object.entries(report.sinks).map(([name, sink]) =>
+        `\`${name}\`: ${describeWait(sink)}${sink.table ? `. Table: ${sink.table}` : ""}`)),
     ...createSection('Warnings', report.diagnostics.filter(each => each.severity !== 'error').map(each => `Line ${each.line}, ${each.code}: ${each.message}`)),
   ];
 }
