@@ -14,8 +14,8 @@ final class ReplicaPreference {
 
   private static final int MEDIANS_PER_HEDGE = 3;
 
-  /** About twice the time that a replica needs for a key that is in its page cache. */
-  private static final long HEDGE_NANOS_PER_KEY = 1000;
+  /** About the time that a replica needs for a key that is in its page cache. */
+  private static final long HEDGE_NANOS_PER_KEY = 500;
 
   /** Sampling each reply would let one stall of a few milliseconds raise the estimate. */
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -23,9 +23,19 @@ final class ReplicaPreference {
   /** Each sample moves the estimate of the median by this fraction of it. */
   private static final int MEDIAN_STEP_DIVISOR = 32;
 
-  private final int rotation;
+  /** Hedges add at most half the requested keys, and this burst, so they cannot cause an overload. */
+private static final long MAX_HEDGE_CREDIT = 1 << 16;
+
+/** Without credit, a silent replica is left after this long. */
+private static final long UNHEDGED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+private final int rotation;
   private final Map<Integer, Integer> firstNodesByShard = new HashMap<>();
-  private long medianNanos = MIN_HEDGE_NANOS;
+  
+/** In halves of a key. */
+private long hedgeCredit = MAX_HEDGE_CREDIT;
+
+private long medianNanos = MIN_HEDGE_NANOS;
   private long nextSampleNanos = Long.MIN_VALUE;
 
   /** {@code rotation} is random, so that clients start at different replicas. */
@@ -42,12 +52,16 @@ final class ReplicaPreference {
     return sorted;
   }
 
-  long getHedgeNanos(int keyCount) {
-    return Math.max(MIN_HEDGE_NANOS, MEDIANS_PER_HEDGE * medianNanos)
+  /** Counts a new request, and returns the silence after which it asks a further replica. */
+long beginRequest(int keyCount) {
+hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + keyCount);
+return Math.max(hedgeCredit > 0 ? MIN_HEDGE_NANOS : UNHEDGED_NANOS, MEDIANS_PER_HEDGE * medianNanos)
         + keyCount * HEDGE_NANOS_PER_KEY;
   }
 
-  /** The replica that has answered first is asked first from now on. */
+  void recordHedge(int keyCount) { hedgeCredit = Math.max(-MAX_HEDGE_CREDIT, hedgeCredit - 2L * keyCount); }
+
+/** The replica that has answered first is asked first from now on. */
   void recordWinner(int shard, int node) {
     firstNodesByShard.put(shard, node);
   }

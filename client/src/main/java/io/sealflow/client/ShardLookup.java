@@ -72,7 +72,7 @@ final class ShardLookup {
     this.required = required;
     items.forEach(item -> keys.add(item.getKey()));
     long nowNanos = client.getLoop().getMonotonicNanos();
-    long hedgeNanos = session.getPreference().getHedgeNanos(keys.size());
+    long hedgeNanos = session.getPreference().beginRequest(keys.size());
     for (int node :
         session
             .getPreference()
@@ -106,7 +106,8 @@ final class ShardLookup {
   }
 
   private void sendAttempt(Attempt attempt, long nowNanos) {
-    attempt.isSent = true;
+    if (!attempt.isSent && !attempt.equals(attempts.get(0))) { session.getPreference().recordHedge(keys.size()); }
+attempt.isSent = true;
     attempt.sentNanos = nowNanos;
     attempt.dueNanos = nowNanos + RESEND_NANOS;
     int waitMillis =

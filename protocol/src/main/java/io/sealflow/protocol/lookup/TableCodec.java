@@ -43,7 +43,9 @@ public final class TableCodec {
     return key;
   }
 
-  /** Returns the hash that selects the shard of {@code key}. */
+  public static boolean hasHash(byte[] key) { return key.length >= HASH_BYTES; }
+
+/** Returns the hash that selects the shard of {@code key}. */
   public static long getHash(byte[] key) {
     return (long) ByteBuffer.wrap(key).getInt() << Integer.SIZE;
   }

@@ -42,7 +42,8 @@ final class TableEngine implements StageEngine {
   /** The most heap for rows that are not yet in a run. A checkpoint waits about 10 ms for them. */
   private static final long MAX_BUFFER_BYTES = 4 << 20;
 
-  private static final long MIN_BUFFER_BYTES = 16 << 10;
+  private static final long MAX_CACHE_BYTES = 8 << 20;
+private static final long MIN_BUFFER_BYTES = 16 << 10;
   private static final int BUFFERS_PER_POOL = 64;
 
   /** Expired rows are hidden at once. They are deleted this many times in a retention, at most. */
@@ -61,7 +62,8 @@ final class TableEngine implements StageEngine {
   private final RunDirectory directory;
   private final SortedStore store;
   private final MemoryReservation memory;
-  private final TableRows rows;
+  private final RecordCache cache;
+private final TableRows rows;
   private final TableSeals seals;
   private Map<LogId, Long> expiry = Map.of();
   private long expiryVersion;
@@ -84,7 +86,8 @@ final class TableEngine implements StageEngine {
     store =
         new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     memory = budget.getStatePool().openReservation();
-    rows = new TableRows(layout, keys, store);
+    cache = new RecordCache(Math.min(bufferBytes, MAX_CACHE_BYTES));
+rows = new TableRows(layout, keys, store, cache);
     seals = new TableSeals(layout);
     sweepStartNanos = context.node().loop().getMonotonicNanos();
   }
@@ -98,7 +101,7 @@ final class TableEngine implements StageEngine {
   void applyEntry(int version, LogPosition entry, LogEntry content) {
     if (content instanceof LogEntry.Rows encoded) {
       rows.applyEntry(version, entry, BatchCodec.decode(encoded.batch()));
-      memory.setBytes(store.getBufferBytes());
+      memory.setBytes(getMemoryBytes());
     }
   }
 
@@ -121,7 +124,7 @@ final class TableEngine implements StageEngine {
   long updateExpiry() {
     long version = context.metadata().getRecordVersion(SinkExpiry.getKey(layout.sinkId()));
     if (version != expiryVersion) {
-      expiryVersion = version;
+      expiryVersion = version; cache.clear();
       expiry = SinkExpiry.getOffsets(context.metadata(), layout.sinkId());
     }
     return version;
@@ -158,7 +161,7 @@ final class TableEngine implements StageEngine {
   @Override
   public SnapshotWriter writeSnapshot(DataOutput output) throws IOException {
     byte[] bytes = CODEC.encode(new Snapshot(store.createManifest(), seals.getState()));
-    memory.setBytes(0);
+    memory.setBytes(getMemoryBytes());
     output.writeInt(bytes.length);
     output.write(bytes);
     return new SnapshotWriter() {
@@ -253,7 +256,7 @@ final class TableEngine implements StageEngine {
       sweep = null;
       sweepDurationNanos = elapsedNanos;
     }
-    memory.setBytes(store.getBufferBytes());
+    memory.setBytes(getMemoryBytes());
     return true;
   }
 
@@ -271,8 +274,9 @@ final class TableEngine implements StageEngine {
   public Map<String, StateStatistics> getStateStatistics() {
     return Map.of(
         context.getStage().name(),
-        new StateStatistics(store.getBufferBytes(), store.getDiskBytes(), lookupCount, 0));
-  }
+        new StateStatistics(getMemoryBytes(), store.getDiskBytes(), lookupCount, rows.getMissCount())); }
+
+private long getMemoryBytes() { return store.getBufferBytes() + cache.getSizeBytes(); }
 
   @Override
   public long getPartitionCount() {

@@ -30,9 +30,11 @@ final class TableRows {
   private final TableLayout layout;
   private final ShardRange keys;
   private final SortedStore store;
+private final RecordCache cache;
   private final WireWriter buffer = new WireWriter();
+private long missCount;
 
-  TableRows(TableLayout layout, ShardRange keys, SortedStore store) {
+  TableRows(TableLayout layout, ShardRange keys, SortedStore store, RecordCache cache) { this.cache = cache;
     this.layout = layout;
     this.keys = keys;
     this.store = store;
@@ -92,7 +94,8 @@ final class TableRows {
           });
     }
     for (int index = 0; index < newKeys.size(); index++) {
-      store.putValue(
+      cache.removeKey(newKeys.get(index));
+store.putValue(
           newKeys.get(index), newRows.get(index).encodeRow(buffer), SortedStore.NO_EXPIRY);
     }
   }
@@ -118,19 +121,34 @@ final class TableRows {
     return schema.fields().stream().map(field -> Field.of(field.name(), field.type())).toList();
   }
 
-  /** Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. */
-  List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
-    List<byte[]> records = new ArrayList<>(Collections.nCopies(requestedKeys.size(), ABSENT));
-    store.readValues(
-        requestedKeys,
-        (value, index) -> {
-          TableRow row = TableRow.decodeRow(value);
-          records.set(index, row.isExpired(expiry) ? ABSENT : row.record());
-        });
-    return records;
-  }
+  /**
+ * Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. The cache must have been
+ * cleared since {@code expiry} last changed.
+ */
+List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
+List<byte[]> records = new ArrayList<>(requestedKeys.size());
+List<byte[]> missedKeys = new ArrayList<>();
+int[] missedIndexes = new int[requestedKeys.size()];
+for (byte[] key : requestedKeys) {
+  byte[] record = cache.findRecord(key);
+  if (record == null) { missedIndexes[missedKeys.size()] = records.size(); missedKeys.add(key); }
+  records.add(record == null ? ABSENT : record);
+}
+if (!missedKeys.isEmpty()) {
+store.readValues(missedKeys, (value, index) -> {
+  TableRow row = TableRow.decodeRow(value);
+  records.set(missedIndexes[index], row.isExpired(expiry) ? ABSENT : row.record());
+});
+}
+for (int index = 0; index < missedKeys.size(); index++) { cache.putRecord(missedKeys.get(index), records.get(missedIndexes[index])); }
+missCount += missedKeys.size();
+return records;
+}
 
-  StoreCursor beginSweep() {
+/** Returns the number of requested keys that the cache did not have. */
+long getMissCount() { return missCount; }
+
+StoreCursor beginSweep() {
     return store.scanRange(new byte[0], null);
   }
 
