@@ -25,6 +25,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Safe defaults](safe-defaults.md)
 - [One model of health, and credentials that can be withdrawn](health-and-credentials.md)
 - [Credentials that are limited to sinks](sink-credentials.md)
+- [Lookups](lookups.md)
 
 ## Logs and transport
 

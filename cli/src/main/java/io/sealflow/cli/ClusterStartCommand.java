@@ -95,7 +95,8 @@ final class ClusterStartCommand implements Callable<Integer> {
               workerCount,
               gatewayCount,
               settings,
-              separatesProcesses ? ClusterLayout.Sharing.NONE : ClusterLayout.Sharing.PROCESSES));
+              separatesProcesses ? ClusterLayout.Sharing.NONE : ClusterLayout.Sharing.PROCESSES,
+              0));
     }
     ClusterFile cluster = ClusterFile.read(path);
     for (String option :

@@ -7,7 +7,6 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.change.RetentionChanges;
-import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
@@ -59,8 +58,7 @@ final class DeployCommand implements Callable<Integer> {
   }
 
   private void deployPipeline() throws IOException {
-    int workerCount =
-        ClusterFile.read(clusterOptions.getClusterPath()).getNodeIds(NodeRole.WORKER).size();
+    int workerCount = ClusterFile.read(clusterOptions.getClusterPath()).countStageWorkers();
     Bundle bundle = pipelineOptions.loadBundle(Math.max(1, workerCount / 3));
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {

@@ -23,19 +23,21 @@ final class ReplicaPreference {
   /** Each sample moves the estimate of the median by this fraction of it. */
   private static final int MEDIAN_STEP_DIVISOR = 32;
 
-  /** Hedges add at most half the requested keys, and this burst, so they cannot cause an overload. */
-private static final long MAX_HEDGE_CREDIT = 1 << 16;
+  /**
+   * Hedges add at most half the requested keys, and this burst, so they cannot cause an overload.
+   */
+  private static final long MAX_HEDGE_CREDIT = 1 << 16;
 
-/** Without credit, a silent replica is left after this long. */
-private static final long UNHEDGED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** Without credit, a silent replica is left after this long. */
+  private static final long UNHEDGED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-private final int rotation;
+  private final int rotation;
   private final Map<Integer, Integer> firstNodesByShard = new HashMap<>();
-  
-/** In halves of a key. */
-private long hedgeCredit = MAX_HEDGE_CREDIT;
 
-private long medianNanos = MIN_HEDGE_NANOS;
+  /** In halves of a key. */
+  private long hedgeCredit = MAX_HEDGE_CREDIT;
+
+  private long medianNanos = MIN_HEDGE_NANOS;
   private long nextSampleNanos = Long.MIN_VALUE;
 
   /** {@code rotation} is random, so that clients start at different replicas. */
@@ -53,15 +55,18 @@ private long medianNanos = MIN_HEDGE_NANOS;
   }
 
   /** Counts a new request, and returns the silence after which it asks a further replica. */
-long beginRequest(int keyCount) {
-hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + keyCount);
-return Math.max(hedgeCredit > 0 ? MIN_HEDGE_NANOS : UNHEDGED_NANOS, MEDIANS_PER_HEDGE * medianNanos)
+  long beginRequest(int keyCount) {
+    hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + keyCount);
+    return Math.max(
+            hedgeCredit > 0 ? MIN_HEDGE_NANOS : UNHEDGED_NANOS, MEDIANS_PER_HEDGE * medianNanos)
         + keyCount * HEDGE_NANOS_PER_KEY;
   }
 
-  void recordHedge(int keyCount) { hedgeCredit = Math.max(-MAX_HEDGE_CREDIT, hedgeCredit - 2L * keyCount); }
+  void recordHedge(int keyCount) {
+    hedgeCredit = Math.max(-MAX_HEDGE_CREDIT, hedgeCredit - 2L * keyCount);
+  }
 
-/** The replica that has answered first is asked first from now on. */
+  /** The replica that has answered first is asked first from now on. */
   void recordWinner(int shard, int node) {
     firstNodesByShard.put(shard, node);
   }

@@ -106,8 +106,10 @@ final class ShardLookup {
   }
 
   private void sendAttempt(Attempt attempt, long nowNanos) {
-    if (!attempt.isSent && !attempt.equals(attempts.get(0))) { session.getPreference().recordHedge(keys.size()); }
-attempt.isSent = true;
+    if (!attempt.isSent && !attempt.equals(attempts.get(0))) {
+      session.getPreference().recordHedge(keys.size());
+    }
+    attempt.isSent = true;
     attempt.sentNanos = nowNanos;
     attempt.dueNanos = nowNanos + RESEND_NANOS;
     int waitMillis =

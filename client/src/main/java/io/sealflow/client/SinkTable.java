@@ -87,8 +87,9 @@ public final class SinkTable {
 
   /** Looks up the key with {@code values}. */
   public CompletableFuture<LookupAnswer> lookUpKey(@Nullable Object @Nullable ... values) {
-// A single null arrives as a null array.
-return startCall(Collections.singletonList(values == null ? null : Arrays.asList(values))).thenApply(answers -> answers.get(0));
+    // A single null arrives as a null array.
+    return startCall(Collections.singletonList(values == null ? null : Arrays.asList(values)))
+        .thenApply(answers -> answers.get(0));
   }
 
   /**

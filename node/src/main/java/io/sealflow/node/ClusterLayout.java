@@ -23,7 +23,8 @@ public record ClusterLayout(
     int workerCount,
     int gatewayCount,
     Map<String, String> settings,
-    Sharing sharing) {
+    Sharing sharing,
+    int lookupCount) {
   /** What the roles have in common. */
   public enum Sharing {
     /** Each node has its own process. */
@@ -53,7 +54,7 @@ public record ClusterLayout(
       int workerCount,
       int gatewayCount,
       Map<String, String> settings) {
-    this(controllerCount, ingestCount, workerCount, gatewayCount, settings, Sharing.NONE);
+    this(controllerCount, ingestCount, workerCount, gatewayCount, settings, Sharing.NONE, 0);
   }
 
   public ClusterLayout(int controllerCount, int ingestCount, int workerCount) {
@@ -62,13 +63,14 @@ public record ClusterLayout(
 
   /** Declares the nodes, with ids from 1, on free loopback ports. */
   public List<NodeSpec> createNodes() {
-    int nodeCount = controllerCount + ingestCount + workerCount + gatewayCount;
+    int nodeCount = controllerCount + ingestCount + workerCount + gatewayCount + lookupCount;
     Iterator<Integer> ports = LoopbackPorts.findFreePorts(2 * nodeCount).iterator();
     List<NodeSpec> nodes = new ArrayList<>();
     addNodes(nodes, NodeRole.CONTROLLER, controllerCount, ports);
     addNodes(nodes, NodeRole.INGEST, ingestCount, ports);
     addNodes(nodes, NodeRole.WORKER, workerCount, ports);
     addNodes(nodes, NodeRole.GATEWAY, gatewayCount, ports);
+    addNodes(nodes, NodeRole.LOOKUP, lookupCount, ports);
     return nodes;
   }
 
@@ -79,7 +81,12 @@ public record ClusterLayout(
 
   public ClusterLayout withSharing(Sharing newSharing) {
     return new ClusterLayout(
-        controllerCount, ingestCount, workerCount, gatewayCount, settings, newSharing);
+        controllerCount, ingestCount, workerCount, gatewayCount, settings, newSharing, lookupCount);
+  }
+
+  public ClusterLayout withLookupCount(int newCount) {
+    return new ClusterLayout(
+        controllerCount, ingestCount, workerCount, gatewayCount, settings, sharing, newCount);
   }
 
   /**
@@ -93,11 +100,11 @@ public record ClusterLayout(
         "-XX:TieredStopAtLevel=1",
         (first, second) -> first + " " + second);
     return new ClusterLayout(
-        controllerCount, ingestCount, workerCount, gatewayCount, changed, sharing);
+        controllerCount, ingestCount, workerCount, gatewayCount, changed, sharing, lookupCount);
   }
 
   private void addNodes(List<NodeSpec> nodes, NodeRole role, int count, Iterator<Integer> ports) {
-    boolean sharesNodes = sharing == Sharing.NODES;
+    boolean sharesNodes = sharing == Sharing.NODES && role != NodeRole.LOOKUP;
     boolean sharesProcesses =
         sharing == Sharing.PROCESSES
             && count > ZONE_COUNT
@@ -106,6 +113,8 @@ public record ClusterLayout(
       Set<NodeRole> roles = EnumSet.of(role);
       if (role == NodeRole.INGEST && index < ZONE_COUNT) {
         roles.add(NodeRole.SEQUENCER);
+      } else if (role == NodeRole.LOOKUP) {
+        roles.add(NodeRole.WORKER);
       }
       if (sharesNodes && index < nodes.size()) {
         NodeSpec node = nodes.get(index);

@@ -82,7 +82,15 @@ final class AssembledCluster {
     return new AssembledCluster(
         simulation,
         IntStream.range(0, 3)
-            .mapToObj(id -> Simulation.createNodeSpec(id, NodeRole.values()))
+            .mapToObj(
+                id ->
+                    Simulation.createNodeSpec(
+                        id,
+                        NodeRole.CONTROLLER,
+                        NodeRole.INGEST,
+                        NodeRole.WORKER,
+                        NodeRole.SEQUENCER,
+                        NodeRole.GATEWAY))
             .toList());
   }
 

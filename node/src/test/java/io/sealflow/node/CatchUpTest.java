@@ -67,6 +67,7 @@ class CatchUpTest {
         "records: {type: map, input: numbered, select: {key: key, id: id}}",
         "versions: {type: sequence, input: records, by: [key]}",
         "counts: {type: map, input: versions, select: {count: 1, number: sequence_number}}"),
+    TABLE(1, SEALED_COUNTS),
     ALERTS(
         1,
         "alerts: {type: threshold, input: events, by: [key, id, second], when: count(*) >= 1, select: {one: 1}}",
@@ -88,6 +89,10 @@ class CatchUpTest {
 
     List<String> getSinks() {
       return this == ALL_MODES ? List.of("counts", "numbers", "copies") : List.of("counts");
+    }
+
+    String formatSinks() {
+      return this == TABLE ? "[{stream: counts, key: [key]}]" : getSinks().toString();
     }
   }
 
@@ -396,7 +401,7 @@ class CatchUpTest {
 
   private Bundle createBundle(Job job) {
     return Bundles.create(
-        PIPELINE.formatted(PRODUCER_COUNT, job.components, job.getSinks()),
+        PIPELINE.formatted(PRODUCER_COUNT, job.components, job.formatSinks()),
         Map.of(
             PlannerOptions.COMBINE,
             "false",

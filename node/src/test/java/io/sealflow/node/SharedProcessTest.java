@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SharedProcessTest {
   private static final ClusterLayout LAYOUT =
-      new ClusterLayout(3, 6, 6, 0, Map.of("memory", "256MiB"), ClusterLayout.Sharing.PROCESSES);
+      new ClusterLayout(3, 6, 6, 0, Map.of("memory", "256MiB"), ClusterLayout.Sharing.PROCESSES, 0);
 
   /** Without the processes, the spare in a surviving zone would take the third replica. */
   @Test

@@ -77,6 +77,11 @@ public record ClusterFile(Path path, List<NodeSpec> nodes, Map<String, String> s
     return nodes.stream().filter(node -> node.roles().contains(role)).map(NodeSpec::id).toList();
   }
 
+  /** Returns the workers that are not reserved for tables. */
+  public int countStageWorkers() {
+    return getNodeIds(NodeRole.WORKER).size() - getNodeIds(NodeRole.LOOKUP).size();
+  }
+
   public String getListenHost(NodeSpec node) {
     return settings.getOrDefault(LISTEN_HOST, node.host());
   }

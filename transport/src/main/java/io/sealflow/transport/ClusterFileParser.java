@@ -122,6 +122,13 @@ final class ClusterFileParser {
       }
       roles.add(NodeRole.values()[ROLE_NAMES.indexOf(role.toString())]);
     }
+    if (roles.contains(NodeRole.LOOKUP)) {
+      roles.add(NodeRole.WORKER);
+      if (roles.size() > 2) {
+        throw new IllegalArgumentException(
+            location + " has the role lookup, which excludes all others but worker");
+      }
+    }
     return new NodeSpec(
         id,
         name,

@@ -30,6 +30,10 @@ final class MachineEntries {
   static List<NodeSpec> expandEntry(NodeSpec entry, int ingestCount, int workerCount) {
     requireRole(entry, NodeRole.INGEST, ingestCount, "ingest_count");
     requireRole(entry, NodeRole.WORKER, workerCount, "worker_count");
+    if (workerCount > 0 && entry.roles().contains(NodeRole.LOOKUP)) {
+      throw new IllegalArgumentException(
+          entry.name() + " has the role lookup, which excludes worker_count");
+    }
     Set<NodeRole> otherRoles = EnumSet.copyOf(entry.roles());
     otherRoles.remove(NodeRole.WORKER);
     boolean separatesWorkers = workerCount > 0 && !otherRoles.isEmpty();

@@ -48,6 +48,8 @@ class MachineEntriesTest {
       textBlock =
           """
       roles: [ingest], worker_count: 2 | a has worker_count, but not the role worker
+      roles: [lookup], worker_count: 2 | the role lookup, which excludes worker_count
+      roles: [lookup, ingest] | the role lookup, which excludes all others but worker
       roles: [worker], worker_count: 0 | nodes[3].worker_count must be an integer from 1 to 256
       roles: [worker], process: c | so they need the same host and zone
       roles: [worker], process: c-worker-2 | c-worker-2 names both a process and a node

@@ -81,7 +81,7 @@ public final class ShardPlacer {
     }
     Transaction transaction = context.getStore().beginTransaction();
     List<ShardPlacement> placements = metadata.getActivePlacements();
-    WorkerLoads loads = new WorkerLoads(context, reports, placements);
+    WorkerLoads loads = new WorkerLoads(context, reports, topology, placements);
     PipelineVersions versions = metadata.getVersions();
     if (placements.isEmpty()) {
       if (areWorkersRegistered()) {
@@ -120,7 +120,7 @@ public final class ShardPlacer {
 
   /** Places all shards of {@code version}, or none if the cluster has too few workers. */
   public void placeVersion(Topology topology, PipelineVersion version, Transaction transaction) {
-    new VersionPlacer(metadata, new WorkerLoads(context, reports, List.of()), topology)
+    new VersionPlacer(metadata, new WorkerLoads(context, reports, topology, List.of()), topology)
         .placeShards(
             version.stages().toList(),
             stage -> new IdRange(0, topology.stages().get(stage).shardCount()))
@@ -138,8 +138,9 @@ public final class ShardPlacer {
         counted.addAll(running.children());
       }
     }
+    Topology topology = metadata.getVersions().topology();
     return new VersionPlacer(
-            metadata, new WorkerLoads(context, reports, counted), metadata.getVersions().topology())
+            metadata, new WorkerLoads(context, reports, topology, counted), topology)
         .placeShards(resharding.stages(), _ -> shards);
   }
 

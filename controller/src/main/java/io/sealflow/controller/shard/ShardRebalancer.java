@@ -99,6 +99,7 @@ final class ShardRebalancer {
       for (NodeRecord target : targets) {
         int targetId = target.spec().id();
         if (placement.nodes().contains(targetId)
+            || loads.isMisplaced(placement.stage(), targetId)
             || !loads.canJoin(placement.getPeers(nodeId), target.spec())
             || !hasSteadyLoad(targetId)
             || loads.getZoneGain(placement, nodeId, target.spec()) < 0) {
@@ -116,7 +117,10 @@ final class ShardRebalancer {
     return best;
   }
 
-  /** Moves one replica to a missing zone, or to a lightly loaded worker with two fewer replicas. */
+  /**
+   * Moves one replica to a missing zone, to a worker with the matching role, or to a lightly loaded
+   * one with two fewer replicas.
+   */
   private void balanceCounts(
       ShardPlacement placement,
       List<NodeRecord> targets,
@@ -131,7 +135,8 @@ final class ShardRebalancer {
           Comparator.comparingInt(nodeId -> -loads.getZones(placement.getPeers(nodeId)).size()));
     }
     for (int nodeId : nodeIds) {
-      if (!sharesZone && loads.getTotalCount(nodeId) < minCount + 2) {
+      boolean isMisplaced = loads.isMisplaced(placement.stage(), nodeId);
+      if (!sharesZone && !isMisplaced && loads.getTotalCount(nodeId) < minCount + 2) {
         continue;
       }
       NodeSpec target = loads.selectWorker(placement, nodeId, targets);
@@ -139,14 +144,8 @@ final class ShardRebalancer {
         continue;
       }
       int zoneGain = loads.getZoneGain(placement, nodeId, target);
-      boolean evensOutCounts =
-          loads.getTotalCount(target.id()) + 2 <= loads.getTotalCount(nodeId)
-              && hasSteadyLoad(target.id())
-              && moves.havePeersApplied(placement, nodeId, previousStep)
-              && loads.getBusyShare(target.id())
-                      + loads.estimateCost(placement, nodeId, target.id())
-                  < NodeLoads.LOW_LOAD;
-      if ((zoneGain > 0 || (zoneGain == 0 && evensOutCounts))
+      if ((zoneGain > 0
+              || (zoneGain == 0 && improvesPlacement(placement, nodeId, target.id(), loads)))
           && context.getMetadata().isLive(nodeId)
           && moves.canMove(placement, nodeId)) {
         moves.moveReplica(placement, nodeId, target.id(), loads, transaction);
@@ -154,6 +153,21 @@ final class ShardRebalancer {
         return;
       }
     }
+  }
+
+  private boolean improvesPlacement(
+      ShardPlacement placement, int nodeId, int targetId, WorkerLoads loads) {
+    if (loads.isMisplaced(placement.stage(), targetId)
+        || !hasSteadyLoad(targetId)
+        || !moves.havePeersApplied(placement, nodeId, previousStep)) {
+      return false;
+    }
+    double targetShare =
+        loads.getBusyShare(targetId) + loads.estimateCost(placement, nodeId, targetId);
+    return loads.isMisplaced(placement.stage(), nodeId)
+        ? targetShare <= NodeLoads.HIGH_LOAD
+        : targetShare < NodeLoads.LOW_LOAD
+            && loads.getTotalCount(targetId) + 2 <= loads.getTotalCount(nodeId);
   }
 
   private boolean hasSteadyLoad(int nodeId) {

@@ -84,7 +84,9 @@ final class VersionPlacer {
           running.get((shard - shards.start()) * running.size() / shards.size()).nodes()) {
         boolean isEligible = candidates.stream().anyMatch(node -> node.spec().id() == nodeId);
         if (running.size() == shards.size()
-            || (isEligible && loads.getStageCount(stageId, nodeId) < maxCount)) {
+            || (isEligible
+                && !loads.isMisplaced(stageId, nodeId)
+                && loads.getStageCount(stageId, nodeId) < maxCount)) {
           nodes.add(nodeId);
           loads.addReplicas(stageId, nodeId, 1);
         }

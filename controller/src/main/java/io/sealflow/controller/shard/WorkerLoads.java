@@ -7,6 +7,8 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import io.sealflow.protocol.topology.Stage;
+import io.sealflow.protocol.topology.Topology;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ final class WorkerLoads {
   private final ClusterMetadata metadata;
   private final ShardReports reports;
   private final List<NodeRecord> eligibleWorkers;
+  private final Topology topology;
   private final Map<Integer, Integer> totalCounts = new HashMap<>();
   private final Map<StageOnNode, Integer> stageCounts = new HashMap<>();
 
@@ -36,7 +39,12 @@ final class WorkerLoads {
   private final Map<Integer, Double> ownShares = new HashMap<>();
   private final Map<Integer, Double> peerShares = new HashMap<>();
 
-  WorkerLoads(LeaderContext context, ShardReports reports, List<ShardPlacement> countedPlacements) {
+  WorkerLoads(
+      LeaderContext context,
+      ShardReports reports,
+      Topology topology,
+      List<ShardPlacement> countedPlacements) {
+    this.topology = topology;
     metadata = context.getMetadata();
     this.reports = reports;
     eligibleWorkers =
@@ -107,6 +115,18 @@ final class WorkerLoads {
             peer -> Objects.requireNonNull(metadata.getNode(peer)).spec().sharesProcess(node));
   }
 
+  /** Returns whether the stage is a table and the node a lookup worker, or neither. */
+  boolean matchesRole(int stage, int nodeId) {
+    return (topology.stages().get(stage).mode() == Stage.Mode.TABLE)
+        == Objects.requireNonNull(metadata.getNode(nodeId)).hasRole(NodeRole.LOOKUP);
+  }
+
+  /** Returns whether the replica lacks the matching role, which another eligible worker has. */
+  boolean isMisplaced(int stage, int nodeId) {
+    return !matchesRole(stage, nodeId)
+        && eligibleWorkers.stream().anyMatch(node -> matchesRole(stage, node.spec().id()));
+  }
+
   int getTotalCount(int nodeId) {
     return totalCounts.getOrDefault(nodeId, 0);
   }
@@ -119,8 +139,8 @@ final class WorkerLoads {
 
   /**
    * Returns the best of {@code candidates} to join {@code peers}, or null if there is none: one in
-   * another zone, then without a high load, then with the fewest replicas of the stage, then with
-   * the fewest in all.
+   * another zone, then with the matching role, then without a high load, then with the fewest
+   * replicas of the stage, then with the fewest in all.
    */
   @Nullable NodeSpec selectWorker(int stage, List<Integer> peers, List<NodeRecord> candidates) {
     Set<String> usedZones = getZones(peers);
@@ -129,6 +149,7 @@ final class WorkerLoads {
         .filter(node -> canJoin(peers, node))
         .min(
             Comparator.comparing((NodeSpec node) -> usedZones.contains(node.zone()))
+                .thenComparing(node -> !matchesRole(stage, node.id()))
                 .thenComparing(node -> getBusyShare(node.id()) > NodeLoads.HIGH_LOAD)
                 .thenComparingInt(node -> getStageCount(stage, node.id()))
                 .thenComparingInt(node -> getTotalCount(node.id())))

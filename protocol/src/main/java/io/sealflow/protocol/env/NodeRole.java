@@ -7,5 +7,7 @@ public enum NodeRole {
   INGEST,
   WORKER,
   SEQUENCER,
-  GATEWAY
+  GATEWAY,
+  /** Reserves a {@link #WORKER} for the tables of sinks, so that no stage delays its lookups. */
+  LOOKUP
 }

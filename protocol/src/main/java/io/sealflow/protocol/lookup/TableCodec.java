@@ -43,9 +43,11 @@ public final class TableCodec {
     return key;
   }
 
-  public static boolean hasHash(byte[] key) { return key.length >= HASH_BYTES; }
+  public static boolean hasHash(byte[] key) {
+    return key.length >= HASH_BYTES;
+  }
 
-/** Returns the hash that selects the shard of {@code key}. */
+  /** Returns the hash that selects the shard of {@code key}. */
   public static long getHash(byte[] key) {
     return (long) ByteBuffer.wrap(key).getInt() << Integer.SIZE;
   }

@@ -140,6 +140,9 @@ final class FaultInjector {
 
   private List<NodeSpec> findTargets(NodeRole role) {
     List<NodeSpec> nodes = processes.getNodes(role);
+    if (role == NodeRole.WORKER && !processes.getNodes(NodeRole.LOOKUP).isEmpty()) {
+      return processes.getNodes(NodeRole.LOOKUP);
+    }
     if (role == NodeRole.CONTROLLER) {
       int leaderId = admin.getStatus().join().leaderId();
       return nodes.stream().filter(node -> node.id() == leaderId).toList();

@@ -2,6 +2,7 @@ package io.sealflow.testkit.bench;
 
 import io.sealflow.node.HostNodes;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import java.io.File;
 import java.io.IOException;
@@ -70,7 +71,11 @@ final class UsageMonitor {
           if (series.size() > 1) {
             nodeCores.add(computeCores(series));
             coresByRole.merge(
-                Collections.min(node.roles()).name().toLowerCase(Locale.ROOT),
+                (node.roles().contains(NodeRole.LOOKUP)
+                        ? NodeRole.LOOKUP
+                        : Collections.min(node.roles()))
+                    .name()
+                    .toLowerCase(Locale.ROOT),
                 nodeCores.getLast(),
                 Double::sum);
           }

@@ -6,7 +6,6 @@ import io.sealflow.cli.ExitStatus;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.node.TemporaryDirectory;
-import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.testkit.bench.BenchCluster;
 import io.sealflow.testkit.bench.Benchmark;
 import io.sealflow.testkit.bench.FaultKind;
@@ -160,9 +159,7 @@ final class BenchCommand implements Callable<Integer> {
         new Benchmark(
                 workload,
                 planOptions.getPlannerOptions(
-                    given != null
-                        ? given.file().getNodeIds(NodeRole.WORKER).size()
-                        : local.workerCount()),
+                    given != null ? given.file().countStageWorkers() : local.workerCount()),
                 clientOptions.getSettings(workload.getSettings().rate()),
                 faultPlan)
             .withLookups(lookups);
@@ -201,7 +198,8 @@ final class BenchCommand implements Callable<Integer> {
         settings,
         Objects.requireNonNullElse(sharesProcesses, faultPlan.kinds().isEmpty())
             ? ClusterLayout.Sharing.PROCESSES
-            : ClusterLayout.Sharing.NONE);
+            : ClusterLayout.Sharing.NONE,
+        lookupOptions.getWorkerCount());
   }
 
   private FaultPlan createFaultPlan() {

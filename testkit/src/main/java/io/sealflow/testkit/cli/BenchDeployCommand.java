@@ -2,7 +2,6 @@ package io.sealflow.testkit.cli;
 
 import io.sealflow.cli.ClusterOptions;
 import io.sealflow.cli.ExitStatus;
-import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.testkit.bench.BenchCluster;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +24,7 @@ final class BenchDeployCommand implements Callable<Integer> {
     BenchCluster cluster = BenchCommand.openCluster(clusterOptions);
     cluster.deployWorkload(
         loadOptions.createWorkload(),
-        planOptions.getPlannerOptions(cluster.file().getNodeIds(NodeRole.WORKER).size()));
+        planOptions.getPlannerOptions(cluster.file().countStageWorkers()));
     return ExitStatus.SUCCESS;
   }
 }

@@ -32,6 +32,16 @@ final class BenchLookupOptions {
       description = "Look up another sink with a merchant_id, such as hourly_totals.")
   private @Nullable String sink;
 
+  @Option(
+      names = "--lookup-workers",
+      paramLabel = "N",
+      description = "Local nodes with the role lookup. Default: 3 with --lookups.")
+  private int workerCount = 3;
+
+  int getWorkerCount() {
+    return rate > 0 ? workerCount : 0;
+  }
+
   int getGatewayCount() {
     return usesHttp ? 1 : 0;
   }

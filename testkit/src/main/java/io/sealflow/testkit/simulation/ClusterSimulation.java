@@ -59,7 +59,13 @@ final class ClusterSimulation {
     quorums = new QuorumMonitor(simulation);
     steps = new StepMonitor(inputs);
     boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
-    cluster = new SimulatedCluster(simulation, pipelines, isOverloaded, this::observeMetadata);
+    int lookupCount =
+        pipeline.variant().tableCount() > 0
+            ? Math.max(0, simulation.getRandom().nextInt(-2, 4))
+            : 0;
+    cluster =
+        new SimulatedCluster(
+            simulation, pipelines, isOverloaded, lookupCount, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
     checker = new DeliveryChecker(pipeline, inputs);
     faults = new FaultInjector(simulation, cluster, workload);

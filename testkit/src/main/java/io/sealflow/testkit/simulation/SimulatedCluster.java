@@ -59,19 +59,12 @@ final class SimulatedCluster {
       Simulation simulation,
       CompiledPipeline.Compiler compiler,
       boolean isOverloaded,
+      int lookupCount,
       BiConsumer<ClusterMetadata, MetadataChange> onMetadataChange) {
     this.simulation = simulation;
     RandomGenerator random = simulation.getRandom();
     hasSeparateRoles = random.nextBoolean();
-    if (hasSeparateRoles) {
-      addSpecs(CONTROLLER_COUNT, NodeRole.CONTROLLER);
-      addSpecs(random.nextInt(3, 6), NodeRole.INGEST);
-      addSpecs(random.nextInt(3, 5), NodeRole.WORKER);
-      addSpecs(2, NodeRole.SEQUENCER);
-    } else {
-      addSpecs(CONTROLLER_COUNT, NodeRole.values());
-      addSpecs(random.nextInt(3), NodeRole.INGEST, NodeRole.WORKER);
-    }
+    declareNodes(random, lookupCount);
     workerSettings =
         new WorkerSettings(
             1L << random.nextInt(10, 22),
@@ -209,6 +202,25 @@ final class SimulatedCluster {
   Runnable beginMinority(Set<Integer> addresses) {
     minorityNodeIds.addAll(addresses);
     return () -> addresses.forEach(minorityNodeIds::remove);
+  }
+
+  private void declareNodes(RandomGenerator random, int lookupCount) {
+    if (hasSeparateRoles) {
+      addSpecs(CONTROLLER_COUNT, NodeRole.CONTROLLER);
+      addSpecs(random.nextInt(3, 6), NodeRole.INGEST);
+      addSpecs(random.nextInt(3, 5), NodeRole.WORKER);
+      addSpecs(2, NodeRole.SEQUENCER);
+    } else {
+      addSpecs(
+          CONTROLLER_COUNT,
+          NodeRole.CONTROLLER,
+          NodeRole.INGEST,
+          NodeRole.WORKER,
+          NodeRole.SEQUENCER,
+          NodeRole.GATEWAY);
+      addSpecs(random.nextInt(3), NodeRole.INGEST, NodeRole.WORKER);
+    }
+    addSpecs(lookupCount, NodeRole.WORKER, NodeRole.LOOKUP);
   }
 
   private void addSpecs(int count, NodeRole... roles) {

@@ -1,6 +1,5 @@
 package io.sealflow.worker.lookup;
 
-import io.sealflow.protocol.lookup.TableCodec;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.lookup.LookupMessages;
@@ -9,6 +8,7 @@ import io.sealflow.protocol.lookup.LookupMessages.LookupRefusal;
 import io.sealflow.protocol.lookup.LookupMessages.Reason;
 import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
 import io.sealflow.protocol.lookup.LookupMessages.TableProbeReply;
+import io.sealflow.protocol.lookup.TableCodec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
@@ -60,7 +60,8 @@ public final class LookupServer {
     TableReplica table = tables.apply(new ShardId(lookup.stage(), lookup.shard()));
     if (!client.getPrincipal().canReadSink(lookup.sink())) {
       client.send(new LookupRefusal(lookup.requestId(), Reason.PERMISSION_DENIED));
-    } else if (lookup.keys().size() > LookupMessages.MAX_KEY_COUNT || !lookup.keys().stream().allMatch(TableCodec::hasHash)) {
+    } else if (lookup.keys().size() > LookupMessages.MAX_KEY_COUNT
+        || !lookup.keys().stream().allMatch(TableCodec::hasHash)) {
       client.send(new LookupRefusal(lookup.requestId(), Reason.INVALID_KEY));
     } else if (table == null) {
       client.send(new LookupRefusal(lookup.requestId(), Reason.NOT_RUNNING));

@@ -1,11 +1,12 @@
 package io.sealflow.worker.lookup;
 
+import io.sealflow.protocol.lookup.TableCodec;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import io.sealflow.protocol.lookup.TableCodec;
+
 /**
- * The answers for recently requested keys, including absent ones, in one array that costs the garbage
- * collector nothing. A key has one slot, by its hash, and displaces whichever key is there.
+ * The answers for recently requested keys, including absent ones, in one array that costs the
+ * garbage collector nothing. A key has one slot, by its hash, and displaces whichever key is there.
  */
 final class RecordCache {
   /** A key and a record that are longer together are not cached. */
@@ -32,11 +33,14 @@ final class RecordCache {
   byte @Nullable [] findRecord(byte[] key) {
     int slot = getSlot(key);
     int keyEnd = slot * SLOT_BYTES + key.length;
-    if (lengths[2 * slot] != key.length || !Arrays.equals(slots, slot * SLOT_BYTES, keyEnd, key, 0, key.length)) {
+    if (lengths[2 * slot] != key.length
+        || !Arrays.equals(slots, slot * SLOT_BYTES, keyEnd, key, 0, key.length)) {
       return null;
     }
     int recordLength = lengths[2 * slot + 1];
-    return recordLength == 0 ? TableRows.ABSENT : Arrays.copyOfRange(slots, keyEnd, keyEnd + recordLength);
+    return recordLength == 0
+        ? TableRows.ABSENT
+        : Arrays.copyOfRange(slots, keyEnd, keyEnd + recordLength);
   }
 
   void putRecord(byte[] key, byte[] record) {

@@ -43,7 +43,7 @@ final class TableEngine implements StageEngine {
   private static final long MAX_BUFFER_BYTES = 4 << 20;
 
   private static final long MAX_CACHE_BYTES = 8 << 20;
-private static final long MIN_BUFFER_BYTES = 16 << 10;
+  private static final long MIN_BUFFER_BYTES = 16 << 10;
   private static final int BUFFERS_PER_POOL = 64;
 
   /** Expired rows are hidden at once. They are deleted this many times in a retention, at most. */
@@ -63,7 +63,7 @@ private static final long MIN_BUFFER_BYTES = 16 << 10;
   private final SortedStore store;
   private final MemoryReservation memory;
   private final RecordCache cache;
-private final TableRows rows;
+  private final TableRows rows;
   private final TableSeals seals;
   private Map<LogId, Long> expiry = Map.of();
   private long expiryVersion;
@@ -87,7 +87,7 @@ private final TableRows rows;
         new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     memory = budget.getStatePool().openReservation();
     cache = new RecordCache(Math.min(bufferBytes, MAX_CACHE_BYTES));
-rows = new TableRows(layout, keys, store, cache);
+    rows = new TableRows(layout, keys, store, cache);
     seals = new TableSeals(layout);
     sweepStartNanos = context.node().loop().getMonotonicNanos();
   }
@@ -124,7 +124,8 @@ rows = new TableRows(layout, keys, store, cache);
   long updateExpiry() {
     long version = context.metadata().getRecordVersion(SinkExpiry.getKey(layout.sinkId()));
     if (version != expiryVersion) {
-      expiryVersion = version; cache.clear();
+      expiryVersion = version;
+      cache.clear();
       expiry = SinkExpiry.getOffsets(context.metadata(), layout.sinkId());
     }
     return version;
@@ -274,9 +275,13 @@ rows = new TableRows(layout, keys, store, cache);
   public Map<String, StateStatistics> getStateStatistics() {
     return Map.of(
         context.getStage().name(),
-        new StateStatistics(getMemoryBytes(), store.getDiskBytes(), lookupCount, rows.getMissCount())); }
+        new StateStatistics(
+            getMemoryBytes(), store.getDiskBytes(), lookupCount, rows.getMissCount()));
+  }
 
-private long getMemoryBytes() { return store.getBufferBytes() + cache.getSizeBytes(); }
+  private long getMemoryBytes() {
+    return store.getBufferBytes() + cache.getSizeBytes();
+  }
 
   @Override
   public long getPartitionCount() {

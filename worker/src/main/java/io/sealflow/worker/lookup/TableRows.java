@@ -15,7 +15,6 @@ import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +29,12 @@ final class TableRows {
   private final TableLayout layout;
   private final ShardRange keys;
   private final SortedStore store;
-private final RecordCache cache;
+  private final RecordCache cache;
   private final WireWriter buffer = new WireWriter();
-private long missCount;
+  private long missCount;
 
-  TableRows(TableLayout layout, ShardRange keys, SortedStore store, RecordCache cache) { this.cache = cache;
+  TableRows(TableLayout layout, ShardRange keys, SortedStore store, RecordCache cache) {
+    this.cache = cache;
     this.layout = layout;
     this.keys = keys;
     this.store = store;
@@ -95,7 +95,7 @@ private long missCount;
     }
     for (int index = 0; index < newKeys.size(); index++) {
       cache.removeKey(newKeys.get(index));
-store.putValue(
+      store.putValue(
           newKeys.get(index), newRows.get(index).encodeRow(buffer), SortedStore.NO_EXPIRY);
     }
   }
@@ -122,33 +122,42 @@ store.putValue(
   }
 
   /**
- * Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. The cache must have been
- * cleared since {@code expiry} last changed.
- */
-List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
-List<byte[]> records = new ArrayList<>(requestedKeys.size());
-List<byte[]> missedKeys = new ArrayList<>();
-int[] missedIndexes = new int[requestedKeys.size()];
-for (byte[] key : requestedKeys) {
-  byte[] record = cache.findRecord(key);
-  if (record == null) { missedIndexes[missedKeys.size()] = records.size(); missedKeys.add(key); }
-  records.add(record == null ? ABSENT : record);
-}
-if (!missedKeys.isEmpty()) {
-store.readValues(missedKeys, (value, index) -> {
-  TableRow row = TableRow.decodeRow(value);
-  records.set(missedIndexes[index], row.isExpired(expiry) ? ABSENT : row.record());
-});
-}
-for (int index = 0; index < missedKeys.size(); index++) { cache.putRecord(missedKeys.get(index), records.get(missedIndexes[index])); }
-missCount += missedKeys.size();
-return records;
-}
+   * Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. The cache must have
+   * been cleared since {@code expiry} last changed.
+   */
+  List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
+    List<byte[]> records = new ArrayList<>(requestedKeys.size());
+    List<byte[]> missedKeys = new ArrayList<>();
+    int[] missedIndexes = new int[requestedKeys.size()];
+    for (byte[] key : requestedKeys) {
+      byte[] record = cache.findRecord(key);
+      if (record == null) {
+        missedIndexes[missedKeys.size()] = records.size();
+        missedKeys.add(key);
+      }
+      records.add(record == null ? ABSENT : record);
+    }
+    if (!missedKeys.isEmpty()) {
+      store.readValues(
+          missedKeys,
+          (value, index) -> {
+            TableRow row = TableRow.decodeRow(value);
+            records.set(missedIndexes[index], row.isExpired(expiry) ? ABSENT : row.record());
+          });
+    }
+    for (int index = 0; index < missedKeys.size(); index++) {
+      cache.putRecord(missedKeys.get(index), records.get(missedIndexes[index]));
+    }
+    missCount += missedKeys.size();
+    return records;
+  }
 
-/** Returns the number of requested keys that the cache did not have. */
-long getMissCount() { return missCount; }
+  /** Returns the number of requested keys that the cache did not have. */
+  long getMissCount() {
+    return missCount;
+  }
 
-StoreCursor beginSweep() {
+  StoreCursor beginSweep() {
     return store.scanRange(new byte[0], null);
   }
 
