@@ -44,4 +44,5 @@ Real processes on 6 to 8 cores of a busy machine, one run each. The leader's pro
 ## Found by the simulation with slow nodes
 
 In seed 20, an ingest node read the heartbeats of 17 ended leases up to 7 s late. The leader stored them as established, they formed a silent majority, and no window closed again. A paused node does the same.
-A contact now counts for that only once a second replica has had one as late. Two replicas that are both delayed by more than a timeout can still cause it.
+Requiring a second replica's contact was not enough: in seed 44 of the next 60, the leader's own links were slow, and all reports were up to 27 s late.
+The span of a lease's contacts is now measured on each replica's clock, and two must confirm it. Two replicas that both read their sockets a timeout late can still cause it.

@@ -258,7 +258,13 @@ public final class NodeAgent {
 
   private void sendReport(List<LogReport> logs, List<ShardStatus> shards) {
     NodeReport report =
-        new NodeReport(context.node().id(), context.incarnation(), logs, shards, unreportedLoad);
+        new NodeReport(
+            context.node().id(),
+            context.incarnation(),
+            logs,
+            shards,
+            unreportedLoad,
+            context.loop().getMonotonicNanos() / 1_000_000);
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));
   }

@@ -57,13 +57,15 @@ public final class NodeMessages implements MessageCatalog {
    * A heartbeat, with the logs and shards whose state has changed or is due to be repeated.
    *
    * @param load present once in each {@link NodeLoad#PERIOD}
+   * @param monotonicMillis the sender's clock, comparable within one incarnation
    */
   public record NodeReport(
       int nodeId,
       long incarnation,
       List<LogReport> logs,
       List<ShardStatus> shards,
-      @Nullable NodeLoad load) {}
+      @Nullable NodeLoad load,
+      long monotonicMillis) {}
 
   /**
    * The progress of a producer's log.

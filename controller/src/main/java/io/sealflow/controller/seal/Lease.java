@@ -1,5 +1,7 @@
 package io.sealflow.controller.seal;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -8,14 +10,21 @@ import java.util.concurrent.TimeUnit;
  * outlasts its client, so only new events and seals renew that lease.
  */
 final class Lease {
+  /** Bounds the memory of a lease that lasts through many restarts and rolls. */
+  private static final int MAX_REPLICA_COUNT = 32;
+
   private final long grantNanos;
   private long firstAppendNanos = ProducerEntry.NEVER;
   private long lastAppendNanos = ProducerEntry.NEVER;
 
-  // The latest contact with the holder, the replica that had it, and the latest of any other.
-  private long latestContactNanos = ProducerEntry.NEVER;
-  private int latestContactNodeId = -1;
-  private long confirmedContactNanos = ProducerEntry.NEVER;
+  /** By incarnation of a replica, its first contact with the holder, on that replica's clock. */
+  private final Map<Long, Long> firstContactMillis = new HashMap<>();
+
+  // The longest span of contacts that a replica has had, that replica, and the longest of any
+  // other.
+  private long longestSpanMillis;
+  private long longestSpanIncarnation;
+  private long confirmedSpanMillis;
 
   Lease(long grantNanos) {
     this.grantNanos = grantNanos;
@@ -27,17 +36,27 @@ final class Lease {
   }
 
   /**
-   * A slow or paused replica reads heartbeats long after their session has ended, so a contact
-   * counts only once a second replica has had one as late.
+   * A slow replica reads heartbeats late, and a slow leader gets reports late. So a span of
+   * contacts is measured on a replica's clock, and counts once a second replica has had one as
+   * long.
+   *
+   * @param contactNanos the time of the contact on the leader's clock, at the latest
    */
-  void recordContact(int nodeId, long contactNanos) {
-    if (nodeId != latestContactNodeId) {
-      confirmedContactNanos =
-          Math.max(confirmedContactNanos, Math.min(latestContactNanos, contactNanos));
+  void recordContact(long incarnation, long contactNanos, long replicaMillis) {
+    if (contactNanos < grantNanos) {
+      return;
     }
-    if (contactNanos > latestContactNanos) {
-      latestContactNanos = contactNanos;
-      latestContactNodeId = nodeId;
+    if (firstContactMillis.size() == MAX_REPLICA_COUNT) {
+      firstContactMillis.clear();
+    }
+    long spanMillis =
+        replicaMillis - firstContactMillis.computeIfAbsent(incarnation, _ -> replicaMillis);
+    if (incarnation != longestSpanIncarnation) {
+      confirmedSpanMillis = Math.max(confirmedSpanMillis, Math.min(longestSpanMillis, spanMillis));
+    }
+    if (spanMillis > longestSpanMillis) {
+      longestSpanMillis = spanMillis;
+      longestSpanIncarnation = incarnation;
     }
   }
 
@@ -48,9 +67,8 @@ final class Lease {
         : isHeldBeyond(timeoutMillis);
   }
 
-  /** Returns whether a session was heard {@code timeoutMillis} after the grant. */
+  /** Returns whether sessions have been heard for longer than {@code timeoutMillis}. */
   boolean isHeldBeyond(long timeoutMillis) {
-    return confirmedContactNanos != ProducerEntry.NEVER
-        && confirmedContactNanos - grantNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    return confirmedSpanMillis > timeoutMillis;
   }
 }

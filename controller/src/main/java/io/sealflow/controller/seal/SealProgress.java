@@ -129,7 +129,10 @@ public final class SealProgress {
       if (log.idleMillis() != LogReport.NO_CONTACT) {
         long contactNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(log.idleMillis());
         producer.lastContactNanos = Math.max(producer.lastContactNanos, contactNanos);
-        producer.lease.recordContact(report.nodeId(), contactNanos);
+        if (!producer.record.isEstablished()) {
+          producer.lease.recordContact(
+              report.incarnation(), contactNanos, report.monotonicMillis() - log.idleMillis());
+        }
       }
       producer.recordAppends(log, nowNanos);
       producer.addEventTimes(log.eventTimes(), log.eventTimesOffset());
