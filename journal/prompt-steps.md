@@ -18,3 +18,32 @@ A prototype that shortened them for every stage took 8.4 cores instead of 6.8, a
 
 No step decides which rows a stage emits, only when. The seeded cluster simulation seals every 100 ms of event time, so its variants with a prefix release run minor steps.
 The Spin models cover logs and controller restarts, and no step.
+
+## Where the time goes
+
+`bench --workload realtime --warm-up 40 --duration 25 --event-start 2026-01-01T12:59:05Z`, at 2M events/s on an idle 32-core machine, one run each. Each process logged when a sealed time passed it.
+A crossing event precedes the mark that releases it by 10 to 60 ms, which comes on top.
+
+First version, with the feeds of dense sources evaluated on background threads:
+
+| Milliseconds after the mark is due | p50 | p99 |
+|---|---|---|
+| The last producer's mark is acknowledged | 9 | 18 |
+| The leader has all marks. A replica learns of a commit with the next append | 19 | 32 |
+| The step is proposed | 29 | 44 |
+| Raft has committed it | 34 | 52 |
+| A worker knows it | 37 | 389 |
+| Two replicas of the shard have its rows and begin it | 97 | 1,050 |
+| They have applied it | 112 | 1,068 |
+| The consumer has the hold | 120 | 1,041 |
+
+So the control path takes 37 ms, and steps as entries of a written log could save only the 5 ms of Raft. They were not tried. Most of the time is spent waiting for rows behind busy event loops.
+
+## What failed
+
+| Observation | Cause | Remedy |
+|---|---|---|
+| Two of three runs stayed 4 and 21 s behind | Suspected, from the code: a lagging shard requested one range for each minor step, and those divide nearly every cached span | A backlog is requested by its major steps |
+| The tail: all loops of a worker process paused for 0.6 to 0.9 s, just after the hour | A collection log of a later run named `CodeCache GC Threshold`. The first close compiles much code, in every zone at once | `-XX:SweeperThreshold=80` |
+| `MarkArchiver` archived too early | It trusted a report of the limit that a step had lifted since. Earlier reports of marks exposed that | It checks such a report again |
+| Expected: the close of the hour blocks the holds, because `fraud_holds` shares their stage | That step took 0.13 to 0.2 s on a busy machine | None. A stage of its own would cost another full-rate feed |
