@@ -6,6 +6,7 @@ import json
 import random
 from bisect import bisect_right
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from decimal import ROUND_HALF_UP, Decimal
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ CENT = Decimal("0.01")
 RATE_TTL_MS, AMOUNT_TTL_MS, ROLLING_SIZE_MS, SESSION_GAP_MS, PERIOD_MS = 20_000, 30_000, 45_000, 5_000, 7_000
 SINK_FIELDS = {
     "converted": ("id", "value"),
+    "labels": ("id", "minute", "clock", "cents", "suffix"),
     "first_amounts": ("id",),
     "profiles": ("id", "total", "largest", "previous"),
     "sessions": ("card", "window_start", "window_end", "total"),
@@ -87,6 +89,12 @@ def compute_converted(payments: list[Payment], rates: list[Rate]) -> Iterator[Ro
         yield payment.id, (payment.amount * valid_rates[-1]).quantize(CENT, ROUND_HALF_UP) if valid_rates else None
 
 
+def compute_labels(payment: Payment) -> Row:
+    time = datetime.fromtimestamp(payment.time // 1000, UTC)
+    suffix = {"EUR": "UR", "JPY": "Y", "SEK": "K"}.get(payment.currency, "")
+    return payment.id, (time.minute + 45) % 60, f"{time:%H:%M:%S}", str(payment.amount)[-2:], suffix
+
+
 def split_at_gaps(payments: list[Payment], gap_ms: int) -> list[list[Payment]]:
     runs = [[payments[0]]]
     for previous, payment in itertools.pairwise(payments):
@@ -117,6 +125,7 @@ def compute_sinks(payments: list[Payment], rates: list[Rate]) -> dict[str, list[
     amounts = group_by(payments, lambda payment: payment.amount).values()
     return {
         "converted": list(compute_converted(payments, rates)),
+        "labels": list(map(compute_labels, payments)),
         "first_amounts": [(run[0].id,) for group in amounts for run in split_at_gaps(group, AMOUNT_TTL_MS)],
         "profiles": [row for group in cards for row in compute_profiles(group)],
         "sessions": [

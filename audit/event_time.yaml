@@ -19,6 +19,15 @@ sources:
 components:
   priced: {type: lookup, input: payments, stream: rates, on: [currency], ttl: 20s}
   converted: {type: map, input: priced, select: {id: id, value: "round(amount * rate, 2)"}}
+  labels:
+    type: map
+    input: payments
+    select:
+      id: id
+      minute: date_part('minute', time, 'Asia/Kathmandu')
+      clock: date_format(time, 'HH:mm:ss')
+      cents: split_part(CAST(amount AS string), '.', -1)
+      suffix: regexp_extract(currency, '[EP](.*)', 1)
   first_amounts: {type: deduplicate, input: payments, by: [amount], ttl: 30s}
   profiles:
     type: aggregate
@@ -39,4 +48,4 @@ components:
     emit: running
     every: 7s
     compute: {time: time, balance: sum(amount)}
-sinks: [converted, first_amounts, profiles, sessions, {stream: balances, key: [card]}]
+sinks: [converted, labels, first_amounts, profiles, sessions, {stream: balances, key: [card]}]

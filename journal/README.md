@@ -109,6 +109,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Decimals](decimals.md)
 - [Expiry of built-in state, periodic results and sessions](expiry-of-built-ins.md)
 - [Rolling windows](rolling-windows.md)
+- [Functions that give the same result everywhere](scalar-functions.md)
 - [Lookups of a stream, and nested fields](stream-lookups.md)
 - [Data that lacks a fact](undecidable-data.md)
 

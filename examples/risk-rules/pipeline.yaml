@@ -38,6 +38,7 @@ components:
       payment_id: payment_id
       usd: usd
       payment_count: count(*)
+      night_count: count(*) FILTER (WHERE date_part('hour', event_time, 'Europe/Paris') < 6)
       average_usd: round(avg(usd), 2)
       is_quick_move: country <> lag(country) AND event_time - lag(event_time) < 3600000
     having: usd > 2.5 * average_usd OR is_quick_move

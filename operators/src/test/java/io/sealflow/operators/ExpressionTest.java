@@ -1,6 +1,7 @@
 package io.sealflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
@@ -102,6 +103,23 @@ class ExpressionTest {
           replace(name, 'ñ', '') ; ab😀, 12, null
           name LIKE '%b_' ; true, false, null
           name LIKE '_%2%' ; false, true, null
+          split_part(name, 'ñ', -1) ; b😀, 12, null
+          split_part(name, 'b', key) ; 😀, INVALID_ARGUMENT, null
+          length(split_part(name, '2', 2)) ; 0, 0, null
+          split_part(name, '', 1) ; añb😀, 12, null
+          regexp_like(name, '^[0-9]{2}$') ; false, true, null
+          regexp_extract(name, '(x)?(.)$', 2) ; 😀, 2, null
+          regexp_extract(name, '(x)?2', 1) || '!' ; !, !, null
+          degrees(asin(key / 2)) ; 90.0, 0.0, null
+          acos(ratio) ; INVALID_ARGUMENT, 1.5707963267948966, NaN
+          atan2(-(ratio * 0), -1) / pi() ; 1.0, 1.0, NaN
+          round(sin(radians(30 * key)) + cos(key) * tan(atan(key)), 3) ; 0.034, 0.0, null
+          date_part('hour', time) ; 1, 23, 0
+          date_part('DOW', time) ; 4, 3, 4
+          date_part('hour', time, 'Asia/Kolkata') ; 6, 5, 5
+          date_part('hour', TIMESTAMP '2026-03-08T07:00:00Z' - key, 'America/New_York') ; 1, 3, null
+          date_part('year', CAST(amount AS timestamp), '+14:00') ; 1970, 292278994, -292275055
+          date_format(time, 'yyyy-MM-dd''T''HH:mm:ss.SSS') ; 1970-01-01T01:01:40.000, 1969-12-31T23:59:59.999, 1970-01-01T00:00:00.000
           """)
   void evaluatesEachRow(String expression, String expected) {
     Component component =
@@ -116,6 +134,31 @@ class ExpressionTest {
     }
     assertThat(ROWS.stream().flatMap(row -> evaluateRows(component, List.of(row)).stream()))
         .containsExactly(expected.split(", "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          regexp_like(name, name) ; argument 2 of regexp_like() must be a string literal
+          regexp_like(name, 'a(?=b)') ; no backreferences or lookaround
+          regexp_like(name, '((a{1000}){1000}){1000}') ; nested counts
+          regexp_extract(name, '(a)', 2) ; an integer literal from 0 to 1
+          date_part('hours', time) ; but is 'hours'
+          date_part('hour', amount) ; argument 2 of date_part()
+          date_part('hour', time, 'Mars') ; not a time zone
+          date_format(time, 'MMM') ; must consist of yyyy
+          date_format(time, 'HHH') ; must consist of yyyy
+          date_format(time, '%Y') ; must consist of yyyy
+          """)
+  void refusesInvalidLiteralArguments(String expression, String message) {
+    assertThatThrownBy(
+            () ->
+                Fixtures.loadComponent(
+                    "{type: map, input: events, select: {value: \"" + expression + "\"}}"))
+        .hasMessageContaining(message);
   }
 
   @Test

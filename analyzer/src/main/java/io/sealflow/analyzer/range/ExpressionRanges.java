@@ -144,7 +144,8 @@ public record ExpressionRanges(
     return hasWideOperand(call)
         || switch (call.function()) {
           case ABS -> isInteger(call.type()) && mayOverflow(call);
-          case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING -> true;
+          case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING, ASIN, ACOS, DEGREES, SPLIT_PART ->
+              true;
           default -> false;
         };
   }

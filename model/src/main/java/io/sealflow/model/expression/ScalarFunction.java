@@ -76,5 +76,44 @@ public enum ScalarFunction {
    * The {@code CAST} of a float64 to string from {@code RuleVersion.V4}, as by {@code
    * ValueText.formatPlainFloat}. It has no name in expressions.
    */
-  FORMAT_FLOAT
+  FORMAT_FLOAT,
+  /** {@code sin(float64)}: float64. Angles are in radians. */
+  SIN,
+  /** {@code cos(float64)}: float64. */
+  COS,
+  /** {@code tan(float64)}: float64. */
+  TAN,
+  /** {@code asin(float64)}: float64. */
+  ASIN,
+  /** {@code acos(float64)}: float64. */
+  ACOS,
+  /** {@code atan(float64)}: float64. */
+  ATAN,
+  /** {@code atan2(float64 y, float64 x)}: float64. */
+  ATAN2,
+  /** {@code radians(float64)}: float64. */
+  RADIANS,
+  /** {@code degrees(float64)}: float64. */
+  DEGREES,
+  /**
+   * {@code split_part(string, delimiter, int64 index)}: that part, counted from the end if {@code
+   * index} is negative, or an empty string. An empty delimiter divides nothing. Fails on index 0.
+   */
+  SPLIT_PART,
+  /** {@code regexp_like(string, pattern)}: whether the RE2 pattern, a literal, matches anywhere. */
+  REGEXP_LIKE,
+  /**
+   * {@code regexp_extract(string, pattern, int64 group)}: that group of the first match, or an
+   * empty string. {@code group} is a literal, and the loader supplies 0 if it is omitted.
+   */
+  REGEXP_EXTRACT,
+  /**
+   * {@code date_part}: int64. The arguments are the literal name of a {@link DatePart}, the epoch
+   * milliseconds, and the literal {@code id} and {@code rules} of a {@code StoredZone}.
+   */
+  DATE_PART,
+  /**
+   * {@code date_format}: string. As {@link #DATE_PART}, with a {@code DateTimeFormatter} pattern.
+   */
+  DATE_FORMAT
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record FunctionCall(String name, List<Expression> arguments, Position position) {
   static final List<String> AGGREGATE_NAMES = List.of("count", "sum", "min", "max", "avg", "lag");
   private static final List<String> REWRITTEN_NAMES =
-      List.of("window", "coalesce", "nullif", "mod");
+      List.of("window", "coalesce", "nullif", "mod", "pi");
   private static final Map<String, String> ALIASES =
       Map.of("ceiling", "ceil", "pow", "power", "substr", "substring", "char_length", "length");
   private static final int UNLIMITED = Integer.MAX_VALUE;
@@ -68,6 +68,12 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
             name,
             position);
       }
+      case "pi" -> {
+        checkCount(0, 0);
+        yield new Literal(FieldType.FLOAT64, Math.PI);
+      }
+      case "regexp_like", "regexp_extract" -> PatternCalls.resolveRegexp(findFunction(), this);
+      case "date_part", "date_format" -> PatternCalls.resolveDate(findFunction(), this, zones);
       default -> resolveFunction(findFunction());
     };
   }
@@ -108,8 +114,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
                   arguments,
                   getNumber().type().isDecimal() ? FieldType.DECIMAL_0 : FieldType.FLOAT64);
       case ROUND -> resolveRound();
-      case SQRT, EXP, LN, LOG10 -> createCall(function, 1, FieldType.FLOAT64, FieldType.FLOAT64);
-      case POWER -> createCall(function, 2, FieldType.FLOAT64, FieldType.FLOAT64);
+      case SQRT, EXP, LN, LOG10, SIN, COS, TAN, ASIN, ACOS, ATAN, RADIANS, DEGREES ->
+          createCall(function, 1, FieldType.FLOAT64, FieldType.FLOAT64);
+      case POWER, ATAN2 -> createCall(function, 2, FieldType.FLOAT64, FieldType.FLOAT64);
       case LEAST, GREATEST ->
           new Call(function, unifyArguments(), unifyArguments().getFirst().type());
       default -> resolveStringFunction(function);
@@ -123,6 +130,16 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
       case REPLACE -> createCall(function, 3, FieldType.STRING, FieldType.STRING);
       case STARTS_WITH, ENDS_WITH, CONTAINS, LIKE ->
           createCall(function, 2, FieldType.STRING, FieldType.BOOL);
+      case SPLIT_PART -> {
+        checkCount(3, 3);
+        yield new Call(
+            function,
+            List.of(
+                getArgument(0, FieldType.STRING),
+                getArgument(1, FieldType.STRING),
+                getArgument(2, FieldType.INT64)),
+            FieldType.STRING);
+      }
       case CONCAT -> {
         checkCount(1, UNLIMITED);
         yield new Call(
@@ -159,9 +176,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
                             + size
                             + "'"));
     return new Expression.Window(
-        arguments.getFirst().type().isTimestamp()
-            ? arguments.getFirst()
-            : getArgument(0, FieldType.TIMESTAMP),
+        getTimestamp(0),
         sizeMillis,
         arguments.size() == 2 ? null : zones.readZone(getLiteralText(2), position));
   }
@@ -214,7 +229,13 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
     return TypeRules.unify(arguments, name + "()", position);
   }
 
-  private Expression getArgument(int index, FieldType type) {
+  Expression getTimestamp(int index) {
+    return arguments.get(index).type().isTimestamp()
+        ? arguments.get(index)
+        : getArgument(index, FieldType.TIMESTAMP);
+  }
+
+  Expression getArgument(int index, FieldType type) {
     return TypeRules.coerce(
         arguments.get(index), type, "argument " + (index + 1) + " of " + name + "()", position);
   }
@@ -224,7 +245,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
     return TypeRules.requireNumber(arguments.getFirst(), name + "()", position);
   }
 
-  private void checkCount(int min, int max) {
+  void checkCount(int min, int max) {
     if (arguments.size() < min || arguments.size() > max) {
       String range = max == UNLIMITED ? "at least " + min : min + " or " + max;
       throw ErrorCode.INVALID_VALUE.createException(

@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.ScalarFunction;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -38,9 +39,17 @@ final class ExpressionText {
                   + window.sizeMillis()
                   + (window.zone() == null ? "" : "_" + window.zone().id()),
               expression);
-      case Expression.Call call -> formatCall(call.function().name(), expression);
+      case Expression.Call call -> formatCall(call.function().name(), removeZoneRules(call));
       case Expression.Aggregate aggregate -> formatAggregate(aggregate);
     };
+  }
+
+  /** The last argument of a date function is the rules of the zone that the one before it names. */
+  private static Expression removeZoneRules(Expression.Call call) {
+    return call.function() == ScalarFunction.DATE_PART
+            || call.function() == ScalarFunction.DATE_FORMAT
+        ? new Expression.Call(call.function(), call.arguments().subList(0, 3), call.type())
+        : call;
   }
 
   private static String formatAggregate(Expression.Aggregate aggregate) {

@@ -211,9 +211,6 @@ public final class ExpressionCompiler {
       return NumericFunctions.createCall(call.function(), arguments, call.type());
     }
     return new StringFunctionEvaluator(
-        StringFunctions.getFunction(call.function()),
-        arguments,
-        call.type(),
-        ErrorCode.INVALID_ARGUMENT);
+        PatternFunctions.compileFunction(call), arguments, call.type(), ErrorCode.INVALID_ARGUMENT);
   }
 }

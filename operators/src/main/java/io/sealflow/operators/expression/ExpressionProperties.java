@@ -59,7 +59,8 @@ public final class ExpressionProperties {
 
   private static boolean canFunctionFail(ScalarFunction function) {
     return switch (function) {
-      case ABS, ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING -> true;
+      case ABS, ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING, ASIN, ACOS, DEGREES, SPLIT_PART ->
+          true;
       default -> false;
     };
   }

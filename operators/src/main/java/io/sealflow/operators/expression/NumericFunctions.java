@@ -124,6 +124,22 @@ final class NumericFunctions {
       case LN -> (value, _) -> StrictMath.log(value);
       case LOG10 -> (value, _) -> StrictMath.log10(value);
       case POWER -> StrictMath::pow;
+      default -> getTrigonometricFunction(function);
+    };
+  }
+
+  private static DoubleBinaryOperator getTrigonometricFunction(ScalarFunction function) {
+    return switch (function) {
+      case SIN -> (value, _) -> StrictMath.sin(value);
+      case COS -> (value, _) -> StrictMath.cos(value);
+      case TAN -> (value, _) -> StrictMath.tan(value);
+      case ASIN -> (value, _) -> StrictMath.asin(value);
+      case ACOS -> (value, _) -> StrictMath.acos(value);
+      case ATAN -> (value, _) -> StrictMath.atan(value);
+      // Adding 0.0 turns -0.0 into 0.0, as storing the argument in a field would.
+      case ATAN2 -> (first, second) -> StrictMath.atan2(first + 0.0, second + 0.0);
+      case RADIANS -> (value, _) -> StrictMath.toRadians(value);
+      case DEGREES -> (value, _) -> StrictMath.toDegrees(value);
       default -> throw new IllegalArgumentException(function + " is not a float64 function");
     };
   }

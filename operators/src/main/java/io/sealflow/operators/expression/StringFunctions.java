@@ -1,7 +1,9 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.model.expression.ScalarFunction;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ final class StringFunctions {
           defineBinary(ScalarFunction.CONTAINS, String::contains),
           defineBinary(ScalarFunction.LIKE, StringFunctions::matchesPattern),
           Map.entry(ScalarFunction.SUBSTRING, StringFunctions::getSubstring),
+          Map.entry(ScalarFunction.SPLIT_PART, StringFunctions::getPart),
           Map.entry(ScalarFunction.CONCAT, StringFunctions::concatenateAll),
           Map.entry(ScalarFunction.REPLACE, StringFunctions::replaceAll),
           Map.entry(ScalarFunction.LEAST, values -> findExtreme(values, -1)),
@@ -66,6 +69,24 @@ final class StringFunctions {
     return text.substring(
         text.offsetByCodePoints(0, Math.clamp(start, 1, limit) - 1),
         text.offsetByCodePoints(0, Math.clamp(end, 1, limit) - 1));
+  }
+
+  private static String getPart(Object[] values) {
+    String text = (String) values[0];
+    String delimiter = (String) values[1];
+    long index = (Long) values[2];
+    if (index == 0) {
+      throw new IllegalArgumentException("the index of split_part is 0");
+    }
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    for (int end; !delimiter.isEmpty() && (end = text.indexOf(delimiter, start)) >= 0; ) {
+      parts.add(text.substring(start, end));
+      start = end + delimiter.length();
+    }
+    parts.add(text.substring(start));
+    long offset = index > 0 ? index - 1 : parts.size() + index;
+    return offset >= 0 && offset < parts.size() ? parts.get((int) offset) : "";
   }
 
   private static String concatenateAll(Object[] values) {

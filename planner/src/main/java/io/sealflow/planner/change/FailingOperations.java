@@ -96,8 +96,9 @@ final class FailingOperations {
       case Expression.Cast cast when cast.operand().type() == FieldType.STRING -> operands;
       case Expression.Call call ->
           switch (call.function()) {
-            case SQRT, LN, LOG10, POWER -> operands.subList(0, 1);
+            case SQRT, LN, LOG10, POWER, ASIN, ACOS -> operands.subList(0, 1);
             case SUBSTRING -> operands.subList(1, operands.size());
+            case SPLIT_PART -> operands.subList(2, 3);
             default -> List.of();
           };
       default -> List.of();

@@ -1,10 +1,15 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
+import io.sealflow.protocol.time.StoredZone;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +65,22 @@ final class Functions {
       case LN -> StrictMath.log(value);
       case LOG10 -> StrictMath.log10(value);
       case POWER -> StrictMath.pow(value, second);
+      default -> applyTrigonometricFunction(function, value, second);
+    };
+  }
+
+  private static double applyTrigonometricFunction(
+      ScalarFunction function, double value, double second) {
+    return switch (function) {
+      case SIN -> StrictMath.sin(value);
+      case COS -> StrictMath.cos(value);
+      case TAN -> StrictMath.tan(value);
+      case ASIN -> StrictMath.asin(value);
+      case ACOS -> StrictMath.acos(value);
+      case ATAN -> StrictMath.atan(value);
+      case ATAN2 -> StrictMath.atan2(value == 0 ? 0 : value, second == 0 ? 0 : second);
+      case RADIANS -> StrictMath.toRadians(value);
+      case DEGREES -> StrictMath.toDegrees(value);
       default -> throw new AssertionError(function + " takes no float64");
     };
   }
@@ -75,6 +96,9 @@ final class Functions {
       case RTRIM -> text.stripTrailing();
       case SUBSTRING -> getSubstring(text, arguments);
       case CONCAT -> arguments.stream().map(Object::toString).collect(Collectors.joining());
+      case DATE_PART -> (Object) getDatePart(DatePart.valueOf(text), convertToLocalTime(arguments));
+      case DATE_FORMAT ->
+          convertToLocalTime(arguments).format(DateTimeFormatter.ofPattern(text, Locale.ROOT));
       default -> applySearchFunction(function, text, (String) arguments.get(1), arguments);
     };
   }
@@ -89,7 +113,48 @@ final class Functions {
       case ENDS_WITH -> (Object) text.endsWith(part);
       case CONTAINS -> (Object) text.contains(part);
       case LIKE -> (Object) compileLikePattern(part).matcher(text).matches();
+      case SPLIT_PART -> getPart(text, part, (Long) arguments.get(2));
+      case REGEXP_LIKE -> (Object) com.google.re2j.Pattern.compile(part).matcher(text).find();
+      case REGEXP_EXTRACT -> extractGroup(text, part, (Long) arguments.get(2));
       default -> throw new AssertionError(function + " takes no string");
+    };
+  }
+
+  private static String getPart(String text, String delimiter, long index) {
+    if (index == 0) {
+      throw new IllegalArgumentException("the index of split_part is 0");
+    }
+    List<String> parts =
+        delimiter.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(delimiter), -1));
+    return (index > 0 ? parts : parts.reversed())
+        .stream().skip(index > 0 ? index - 1 : -(index + 1)).findFirst().orElse("");
+  }
+
+  private static String extractGroup(String text, String pattern, long group) {
+    var matcher = com.google.re2j.Pattern.compile(pattern).matcher(text);
+    return matcher.find() && matcher.start((int) group) >= 0 ? matcher.group((int) group) : "";
+  }
+
+  private static OffsetDateTime convertToLocalTime(List<Object> arguments) {
+    Instant time = Instant.ofEpochMilli((Long) arguments.get(1));
+    StoredZone zone = new StoredZone((String) arguments.get(2), (String) arguments.get(3));
+    return time.atOffset(zone.getZoneRules().getOffset(time));
+  }
+
+  private static long getDatePart(DatePart part, OffsetDateTime time) {
+    return switch (part) {
+      case YEAR -> time.getYear();
+      case QUARTER -> (time.getMonthValue() + 2) / 3;
+      case MONTH -> time.getMonthValue();
+      // An ISO week belongs to the year of its Thursday.
+      case WEEK -> (time.plusDays(4L - time.getDayOfWeek().getValue()).getDayOfYear() + 6) / 7;
+      case DAY -> time.getDayOfMonth();
+      case DOY -> time.getDayOfYear();
+      case DOW -> time.getDayOfWeek().getValue() % 7;
+      case ISODOW -> time.getDayOfWeek().getValue();
+      case HOUR -> time.getHour();
+      case MINUTE -> time.getMinute();
+      case SECOND -> time.getSecond();
     };
   }
 

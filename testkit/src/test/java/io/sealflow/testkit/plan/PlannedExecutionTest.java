@@ -110,6 +110,13 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void functionsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateFunctionCalls(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void eventTimeComponentsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(seed, RandomPipelines.generateEventTimeChain(random), random);

@@ -7,6 +7,7 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.SealTerm;
+import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineLoader;
 import java.util.ArrayList;
@@ -157,6 +158,26 @@ final class RandomPipelines {
       count += pipelines.tryAdd("d" + count, RandomDecimals.generateDefinition(random)) ? 1 : 0;
     }
     pipelines.addChain("amounts", 1);
+    return pipelines.generate(0);
+  }
+
+  /** Returns a pipeline with a chain of components behind calls of scalar functions. */
+  static String generateFunctionCalls(Random random) {
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources();
+    String part = DatePart.values()[random.nextInt(DatePart.values().length)].name();
+    String definition =
+        """
+        type: map, input: both, add: {part: "date_part('%s', ts + v * 9876543210, 'America/New_York')", \
+        text: "date_format(ts + o * 3600000, 'yyyy-MM-dd HH:mm:ss.SSS', '+05:45')", \
+        piece: "split_part(s || 'a' || s, 'a', v %% 4)", digits: "regexp_extract(s || id, '([0-9])([1-5])?', 2)", \
+        matches: "regexp_like(s, '^[a-b]')", angle: "degrees(atan2(-f, o)) + asin(v / 9.0) * acos(cos(f))", \
+        slope: "sin(f) + tan(radians(v)) + atan(f)"}"""
+            .formatted(part);
+    if (!pipelines.tryAdd("calls", definition)) {
+      throw new AssertionError("the analyzer rejects " + definition);
+    }
+    pipelines.addChain("calls", 1);
     return pipelines.generate(0);
   }
 
