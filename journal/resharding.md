@@ -24,3 +24,16 @@ Each is one run on a shared 32-core machine, with a load average of 30 to 48. Ev
 
 During those 48 s the parent changed millions of keys, and compaction replaced the files that had been copied. Flush and copy are therefore repeated
 until little remains, at most four times before the pause.
+
+## Tried for ingest nodes, and not kept
+
+Added ingest nodes take over open segments, but the backlog is in closed segments, which only their three replicas can evaluate. The trial
+added a log's new nodes to the replicas of its closed segments, and then removed the overloaded ones. It ran in the simulation, with 3 nodes
+growing to 12 under three times their capacity. Neither trigger reached 80% of linear throughput:
+
+| Trigger | Result |
+|---|---|
+| All replicas report that they delay their readers | It never fired, although the three nodes were saturated. The added nodes evaluated nothing |
+| All replicas have a load above 0.8 | A node that takes over a backlog is saturated at once, so the same segments moved again and again |
+
+A further attempt should divide the backlog's bytes among the nodes once, and not follow their momentary load.
