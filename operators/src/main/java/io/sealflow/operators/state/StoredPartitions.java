@@ -201,6 +201,7 @@ final class StoredPartitions {
         Arrays.stream(slots).filter(slot -> !flags.hasFlag(slot, CacheFlags.CLEAN)).toArray();
     table.getStore().copyToSnapshot(dirtySlots, dirtySlots.length);
     WireWriter value = new WireWriter();
+    long batchBytes = cache.getBatchBytes();
     for (int from = 0; from < dirtySlots.length; from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk =
           Arrays.copyOfRange(
@@ -218,7 +219,7 @@ final class StoredPartitions {
           countStored(window, hashes[row] >>> Integer.SIZE, 1);
         }
         flags.addFlags(chunk[row], CacheFlags.STORED | CacheFlags.CLEAN);
-        if (pendingWrites.getByteCount() > cache.getBatchBytes()) {
+        if (pendingWrites.getByteCount() > batchBytes) {
           flushWrites();
         }
       }
