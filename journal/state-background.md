@@ -39,6 +39,22 @@ Threads shorten the loop's share and save no CPU. The guess that TLB misses domi
 
 A restart read the stored version of each partition in the snapshot, only to learn whether it had one. With 50M keys it took 50 s, against 16 s before runs existed. A block now has that bit.
 
+## On a cluster
+
+`bench --workload history --workers 9 --no-share-processes` at 2M events/s, on an idle machine of 32 cores, once each:
+
+| Cards | `memory` | Warm-up | Result |
+|---|---|---|---|
+| 100M | 10GiB | 70 s | Verified. 5.6 server cores, 4.4 of them on workers; output p99 139 ms |
+| 100M | 384MiB | 80 s | **Not sustained.** The cards' stage needed 44 s after the load to end its backlog, and the run was ended while it verified. Old generations were up to 93% full |
+| 10M | 384MiB | 14 s | Verified. A killed worker voted again after 11.4 s |
+
+The miss is the workload's first phase, in which every event has a new card. Its two components have a table each, so a worker stores 1.3 million new keys a second, and one event loop manages about one million.
+In a profile of that phase on a loaded machine, the loop had 52% of a worker's samples, of which 19 points were filter tests and 7 eviction. Merges had 29%, and sorting and writing 9%.
+One table for built-ins with the same key and order, as custom components have, should halve all of that; it is not built.
+
+`sustained` and the output latency of `bench` cover only the merchants' sinks, so they do not show such a backlog.
+
 ## What failed
 
 - Evicting in place exposed a fault of the lanes. The first pages of a window hold slots of all lanes, and rebuilding one lane freed such a page while the free lists of others led into it.
