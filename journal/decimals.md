@@ -26,6 +26,11 @@ Money was a scaled integer or a `float64`. In a trial with 284,877 conversions, 
 - **Unions and join keys need one scale.** An implicit conversion can overflow, and would need the scale in the shard hash.
 - Range analysis works on unscaled values, so `sum(amount) >= 500.00` with `min: 0` needs no coordination, as for integers.
 
+## Decimals in JSON
+
+Output has plain numbers, which Python's parser rounds to 17 digits. A header that named the decimal fields failed for records from before a replacement,
+because one response can hold several schemas. With `decimals=object`, each value carries its type.
+
 ## The text of a float64
 
 `CAST(x AS string)` gave `1.250000025E7`. The new text is another function, not a rule version of the cast, because stored plans hold the

@@ -1,10 +1,11 @@
 """Reads the records of a sink."""
 
+import json
 import time
 from datetime import datetime
 from typing import Any
 
-from sealflow.encoding import create_decoder, create_path
+from sealflow.encoding import create_path, decode_decimals
 from sealflow.transport import MAX_WAIT_SECONDS, Transport
 
 
@@ -35,10 +36,9 @@ class Consumer:
         deadline = time.monotonic() + wait_seconds
         while True:
             remaining_seconds = min(max(deadline - time.monotonic(), 0), MAX_WAIT_SECONDS)
-            query = {"cursor": self._cursor, "limit": limit, "wait_ms": round(remaining_seconds * 1000)}
+            query = {"cursor": self._cursor, "limit": limit, "wait_ms": round(remaining_seconds * 1000), "decimals": "object"}
             response = self._transport.send_request("GET", create_path("sinks", self._sink), query, wait_seconds=remaining_seconds)
-            decoder = create_decoder(response.headers)
-            records = [decoder.decode(line.decode()) for line in response.body.splitlines()]
+            records = [decode_decimals(json.loads(line)) for line in response.body.splitlines()]
             self._cursor = response.headers["Sealflow-Cursor"]
             if records or time.monotonic() >= deadline:
                 return records

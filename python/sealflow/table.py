@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from typing import Any
 
-from sealflow.encoding import create_path, encode_json
+from sealflow.encoding import create_path, decode_decimals, encode_json
 from sealflow.transport import Transport
 
 # The gateway's limit for one request.
@@ -56,10 +56,14 @@ class Table:
                     "wait_ms": WAIT_SECONDS * 1000,
                 }
                 body = encode_json({name: value for name, value in request.items() if value is not None})
-                response = self._transport.send_request("POST", self._path, body=body, wait_seconds=WAIT_SECONDS).parse_json()
-                answers += [Answer(each["record"], _parse_time(each["complete_before"])) for each in response["answers"]]
+                response = self._transport.send_request("POST", self._path, {"decimals": "object"}, body, WAIT_SECONDS).parse_json()
+                answers += map(_parse_answer, response["answers"])
                 self._cursor = response["cursor"]
         return answers
+
+
+def _parse_answer(answer: dict[str, Any]) -> Answer:
+    return Answer(answer["record"] and decode_decimals(answer["record"]), _parse_time(answer["complete_before"]))
 
 
 def _parse_time(text: str | None) -> datetime | None:

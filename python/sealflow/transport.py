@@ -1,5 +1,6 @@
 """HTTPS requests with retries and failover between gateways."""
 
+import json
 import random
 import ssl
 import threading
@@ -10,7 +11,6 @@ from http.client import HTTPException, HTTPMessage, HTTPSConnection
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-from sealflow.encoding import create_decoder
 from sealflow.errors import SealflowError, UnavailableError
 
 MIN_BACKOFF_SECONDS = 0.01
@@ -25,7 +25,7 @@ class Response:
     body: bytes
 
     def parse_json(self) -> Any:
-        return create_decoder(self.headers).decode(self.body.decode())
+        return json.loads(self.body)
 
 
 class Transport:

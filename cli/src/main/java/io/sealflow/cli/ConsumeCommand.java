@@ -6,6 +6,7 @@ import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
+import io.sealflow.gateway.format.DecimalNotation;
 import io.sealflow.protocol.id.LogPosition;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -102,7 +103,12 @@ final class ConsumeCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
 
     SinkCopier copier =
-        new SinkCopier(consumer, Utf8Writer.getStream(output), maxRecordCount, includesCursors);
+        new SinkCopier(
+            consumer,
+            Utf8Writer.getStream(output),
+            maxRecordCount,
+            includesCursors,
+            DecimalNotation.NUMBER);
     Cursor committed = copier.getCursor();
     if (subscription != null
         && includesCursors

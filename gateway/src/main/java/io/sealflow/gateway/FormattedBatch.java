@@ -4,6 +4,7 @@ import io.sealflow.client.ConsumerException;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.gateway.format.DecimalNotation;
 import io.sealflow.gateway.format.JsonLinesWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
    * @param includesCursors whether each line holds a record and the cursor after it
    */
   public static List<FormattedBatch> pollBatches(
-      SinkConsumer consumer, long maxRowCount, boolean includesCursors)
+      SinkConsumer consumer, long maxRowCount, boolean includesCursors, DecimalNotation decimals)
       throws InterruptedException {
     List<Supplier<FormattedBatch>> tasks = new ArrayList<>();
     for (long remaining = maxRowCount; remaining > 0 && tasks.size() < MAX_BATCH_COUNT; ) {
@@ -37,7 +38,7 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
         break;
       }
       int rowCount = (int) Math.min(batch.getRowCount(), remaining);
-      tasks.add(() -> formatBatch(batch, rowCount, includesCursors));
+      tasks.add(() -> formatBatch(batch, rowCount, includesCursors, decimals));
       remaining -= rowCount;
     }
     return tasks.parallelStream().map(Supplier::get).toList();
@@ -59,10 +60,10 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
   }
 
   private static FormattedBatch formatBatch(
-      SinkBatch batch, int rowCount, boolean includesCursors) {
+      SinkBatch batch, int rowCount, boolean includesCursors, DecimalNotation decimals) {
     ByteArrayOutputStream text =
         new ByteArrayOutputStream(rowCount * batch.getSchema().size() * ESTIMATED_BYTES_PER_FIELD);
-    try (JsonLinesWriter writer = new JsonLinesWriter(text, batch.getSchema())) {
+    try (JsonLinesWriter writer = new JsonLinesWriter(text, batch.getSchema(), decimals)) {
       for (int row = 0; row < rowCount; row++) {
         if (includesCursors) {
           writer.writeRowWithCursor(

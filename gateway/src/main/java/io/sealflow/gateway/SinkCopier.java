@@ -2,6 +2,7 @@ package io.sealflow.gateway;
 
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.gateway.format.DecimalNotation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -13,12 +14,18 @@ public final class SinkCopier {
   private final OutputStream output;
   private final long maxRecordCount;
   private final boolean includesCursors;
+  private final DecimalNotation decimals;
   private long recordCount;
   private Cursor cursor;
 
   /** With {@code includesCursors}, each line holds a record and the cursor after it. */
   public SinkCopier(
-      SinkConsumer consumer, OutputStream output, long maxRecordCount, boolean includesCursors) {
+      SinkConsumer consumer,
+      OutputStream output,
+      long maxRecordCount,
+      boolean includesCursors,
+      DecimalNotation decimals) {
+    this.decimals = decimals;
     this.consumer = consumer;
     this.output = output;
     this.maxRecordCount = maxRecordCount;
@@ -29,7 +36,8 @@ public final class SinkCopier {
   /** Waits briefly for records, and writes and flushes them. Not after {@link #isAtLimit}. */
   public void copyBatches() throws IOException, InterruptedException {
     List<FormattedBatch> batches =
-        FormattedBatch.pollBatches(consumer, maxRecordCount - recordCount, includesCursors);
+        FormattedBatch.pollBatches(
+            consumer, maxRecordCount - recordCount, includesCursors, decimals);
     for (FormattedBatch batch : batches) {
       output.write(batch.text());
       recordCount += batch.rowCount();

@@ -2,6 +2,7 @@ package io.sealflow.cli.run;
 
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.FormattedBatch;
+import io.sealflow.gateway.format.DecimalNotation;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import java.io.IOException;
@@ -35,7 +36,8 @@ final class SinkFile {
     CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
     try {
       while (!ends.isDone() || !consumer.hasReached(ends.join())) {
-        for (FormattedBatch batch : FormattedBatch.pollBatches(consumer, Long.MAX_VALUE, false)) {
+        for (FormattedBatch batch :
+            FormattedBatch.pollBatches(consumer, Long.MAX_VALUE, false, DecimalNotation.NUMBER)) {
           getPart(batch.batch().getEntry().log()).output.write(batch.text());
           recordCount += batch.rowCount();
           // Commits only let the cluster free its disks.

@@ -22,19 +22,26 @@ public final class JsonLinesWriter implements Closeable {
 
   private final JsonGenerator generator;
   private final SerializedString[] names;
+  private final DecimalNotation decimals;
   // Consecutive rows usually share their window, so each column keeps its last timestamp's text.
   private final long[] lastTimestamps;
   private final String[] lastTimestampTexts;
 
   public JsonLinesWriter(OutputStream output, Schema schema) throws IOException {
-    this(JSON.createGenerator(output), schema);
+    this(output, schema, DecimalNotation.NUMBER);
+  }
+
+  public JsonLinesWriter(OutputStream output, Schema schema, DecimalNotation decimals)
+      throws IOException {
+    this(JSON.createGenerator(output), schema, decimals);
   }
 
   public JsonLinesWriter(Writer output, Schema schema) throws IOException {
-    this(JSON.createGenerator(output), schema);
+    this(JSON.createGenerator(output), schema, DecimalNotation.NUMBER);
   }
 
-  JsonLinesWriter(JsonGenerator generator, Schema schema) {
+  JsonLinesWriter(JsonGenerator generator, Schema schema, DecimalNotation decimals) {
+    this.decimals = decimals;
     this.generator = generator;
     names = schema.getNames().stream().map(SerializedString::new).toArray(SerializedString[]::new);
     lastTimestamps = new long[names.length];
@@ -88,7 +95,7 @@ public final class JsonLinesWriter implements Closeable {
         case STRING -> generator.writeString(column.getString(row));
         case TIMESTAMP, TIMESTAMP_MICROS ->
             generator.writeString(formatTimestamp(field, column.type(), value));
-        default -> generator.writeNumber(Decimals.toObject(column.type(), value).toPlainString());
+        default -> decimals.writeValue(Decimals.toObject(column.type(), value), generator);
       }
     }
     generator.writeEndObject();

@@ -57,23 +57,30 @@ public final class LookupText {
 
   /** Returns one line with the JSON object of {@code answer}. */
   public static byte[] formatAnswer(LookupAnswer answer) throws IOException {
+    return formatAnswer(answer, DecimalNotation.NUMBER);
+  }
+
+  /** As {@link #formatAnswer(LookupAnswer)}, with {@code decimals}. */
+  public static byte[] formatAnswer(LookupAnswer answer, DecimalNotation decimals)
+      throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
     try (JsonGenerator generator = JSON.createGenerator(output)) {
-      writeAnswer(answer, generator);
+      writeAnswer(answer, decimals, generator);
       generator.writeRaw('\n');
     }
     return output.toByteArray();
   }
 
   /** Returns one line with {@code answers}, and with a {@code cursor} that follows them all. */
-  public static byte[] formatAnswers(List<LookupAnswer> answers, @Nullable Cursor cursor)
+  public static byte[] formatAnswers(
+      List<LookupAnswer> answers, @Nullable Cursor cursor, DecimalNotation decimals)
       throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JSON.createGenerator(output)) {
       generator.writeStartObject();
       generator.writeArrayFieldStart("answers");
       for (LookupAnswer answer : answers) {
-        writeAnswer(answer, generator);
+        writeAnswer(answer, decimals, generator);
       }
       generator.writeEndArray();
       generator.writeStringField("cursor", Objects.toString(cursor, null));
@@ -83,14 +90,15 @@ public final class LookupText {
     return output.toByteArray();
   }
 
-  private static void writeAnswer(LookupAnswer answer, JsonGenerator generator) throws IOException {
+  private static void writeAnswer(
+      LookupAnswer answer, DecimalNotation decimals, JsonGenerator generator) throws IOException {
     generator.writeStartObject();
     generator.writeFieldName("record");
     Batch row = answer.getExactRow();
     if (row == null) {
       generator.writeNull();
     } else {
-      new JsonLinesWriter(generator, answer.getSchema()).writeObject(row, 0);
+      new JsonLinesWriter(generator, answer.getSchema(), decimals).writeObject(row, 0);
     }
     generator.writeStringField(
         "complete_before", Objects.toString(answer.getCompleteBefore(), null));

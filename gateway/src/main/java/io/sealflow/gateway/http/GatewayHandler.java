@@ -225,7 +225,7 @@ public final class GatewayHandler implements HttpServer.Handler {
           new Route(
               "GET",
               "/v1/sinks/([^/]+)",
-              List.of("cursor", "subscription", "limit", "wait_ms"),
+              List.of("cursor", "subscription", "limit", "wait_ms", "decimals"),
               (request, sink, _) -> sinks.readRecords(request, sink)),
           new Route(
               "PUT",

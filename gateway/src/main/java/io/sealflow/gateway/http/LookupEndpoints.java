@@ -7,6 +7,7 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.LookupAnswer;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkTable;
+import io.sealflow.gateway.format.DecimalNotation;
 import io.sealflow.gateway.format.LookupText;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.lookup.LookupMessages;
@@ -18,12 +19,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that look up keys in the tables of sinks. */
 final class LookupEndpoints {
-  static final List<String> PARAMETERS = List.of("complete_before", "cursor", "wait_ms");
+  static final List<String> PARAMETERS =
+      List.of("complete_before", "cursor", "wait_ms", "decimals");
 
   private static final long DEFAULT_WAIT_MILLIS = 1000;
   private static final long MAX_WAIT_MILLIS = 30_000;
@@ -54,9 +55,12 @@ final class LookupEndpoints {
   void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
     SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
     Object[] key = LookupText.parseKey(table.getKeySchema(), values).toArray();
-    LookupAnswer answer = awaitResult(request, table.lookUpKey(key));
-    SinkEndpoints.reportDecimalFields(request, Stream.of(answer.getSchema()));
-    request.sendBytes(200, "application/json", LookupText.formatAnswer(answer));
+    request.sendBytes(
+        200,
+        "application/json",
+        LookupText.formatAnswer(
+            awaitResult(request, table.lookUpKey(key)),
+            DecimalNotation.parse(request.getParameter("decimals"))));
   }
 
   void lookUpKeys(Request request, String sink) throws IOException {
@@ -84,9 +88,13 @@ final class LookupEndpoints {
                     .map(key -> LookupText.parseKey(keySchema, getTexts(key)))
                     .toList()));
     request.checkCredential();
-    SinkEndpoints.reportDecimalFields(request, answers.stream().map(LookupAnswer::getSchema));
     request.sendBytes(
-        200, "application/json", LookupText.formatAnswers(answers, table.getLatestCursor()));
+        200,
+        "application/json",
+        LookupText.formatAnswers(
+            answers,
+            table.getLatestCursor(),
+            DecimalNotation.parse(request.getParameter("decimals"))));
   }
 
   private static List<@Nullable String> getTexts(JsonNode key) {

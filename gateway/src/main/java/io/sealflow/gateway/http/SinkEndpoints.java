@@ -1,7 +1,5 @@
 package io.sealflow.gateway.http;
 
-import io.sealflow.api.Field;
-import io.sealflow.api.Schema;
 import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -9,13 +7,12 @@ import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.SinkCopier;
+import io.sealflow.gateway.format.DecimalNotation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of consumers. They keep no state between requests. */
@@ -82,21 +79,6 @@ final class SinkEndpoints {
     }
   }
 
-  /** JSON has one type of number, so a client needs these names to parse decimals exactly. */
-  static void reportDecimalFields(Request request, Stream<Schema> schemas) {
-    String names =
-        schemas
-            .distinct()
-            .flatMap(schema -> schema.fields().stream())
-            .filter(field -> field.type().isDecimal())
-            .map(Field::name)
-            .distinct()
-            .collect(Collectors.joining(","));
-    if (!names.isEmpty()) {
-      request.setHeader("Sealflow-Decimal-Fields", names);
-    }
-  }
-
   private static void reportMissedRecords(Request request, SinkConsumer consumer) {
     MissedRecords missed = consumer.getMissedRecords();
     if (missed != null) {
@@ -111,6 +93,7 @@ final class SinkEndpoints {
     private final ConsumerOptions options;
     private final long limit;
     private final long waitEndNanos;
+    private final DecimalNotation decimals;
     private Duration timeSlice = FIRST_TIME_SLICE;
 
     SinkRead(Request request, ConsumerOptions options, long limit, long waitEndNanos) {
@@ -118,6 +101,7 @@ final class SinkEndpoints {
       this.options = options;
       this.limit = limit;
       this.waitEndNanos = waitEndNanos;
+      decimals = DecimalNotation.parse(request.getParameter("decimals"));
     }
 
     Outcome runTimeSlice(boolean isProbe) throws IOException, InterruptedException {
@@ -130,10 +114,9 @@ final class SinkEndpoints {
       Outcome outcome;
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
         long startNanos = System.nanoTime();
-        SinkCopier copier = new SinkCopier(consumer, body, limit, false);
+        SinkCopier copier = new SinkCopier(consumer, body, limit, false, decimals);
         outcome = copyRecords(consumer, copier, isProbe);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
-        reportDecimalFields(request, Stream.of(consumer.getSchema()));
         reportMissedRecords(request, consumer);
         // One shard can fill the response before the others answer, or although they never do.
         if (consumer.hasCaughtUp() || (isFull(copier) && consumer.isOpeningEndKnown())) {
