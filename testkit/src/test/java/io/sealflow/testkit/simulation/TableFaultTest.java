@@ -110,7 +110,11 @@ class TableFaultTest {
 
     run.finishInputs();
     run.waitUntilRead();
-    simulation.runFor(Duration.ofSeconds(20));
+    // The repeated lookups keep the record in the replica's cache while it expires.
+    for (int second = 0; second < 20; second++) {
+      var _ = holds.lookUpKey(key);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
     assertThat(run.waitFor("the hold", holds.lookUpKey(key)).isPresent()).isFalse();
     LogId log = reader.getBatches(SimulatedPipeline.TOTALS).getLast().getEntry().log();
     assertThat(run.getMetadata().getTruncationOffset(log))
