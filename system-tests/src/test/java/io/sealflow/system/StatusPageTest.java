@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,7 @@ class StatusPageTest {
           .isEqualTo("hourly_totals");
       browser.evaluate("location.hash = 'approved'");
       waitForText(browser, "No window of approved waits");
+      checkHotKey(browser, fast);
       checkRankingsAndPlots(browser);
       checkNarrowPage(browser);
 
@@ -99,6 +101,16 @@ class StatusPageTest {
     waitForText(browser, "gateway-1 is not running");
     cluster.restart(gatewayId);
     waitForText(browser, "gateway-1 is live");
+  }
+
+  /** The threshold applies these events on arrival, and the totals get them combined. */
+  private static void checkHotKey(Browser browser, Producer producer) throws Exception {
+    Instant time = Instant.parse("2026-01-01T12:40:00Z");
+    for (long id = 0; id < 400; id++) {
+      long merchantId = id % 2 == 0 ? 7 : 1000 + id;
+      producer.send(List.of(id, time, merchantId, id, 1L, "USD", "US", 1L, "pos", "approved"));
+    }
+    waitForText(browser, "{\"merchant_id\":7,\"hour\":\"2026-01-01T12:00:00Z\"}\tfraud_holds");
   }
 
   private static void checkRankingsAndPlots(Browser browser) throws Exception {

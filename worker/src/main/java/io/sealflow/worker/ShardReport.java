@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ActivityRequests.ComponentState;
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
@@ -176,18 +177,21 @@ final class ShardReport {
     if (!(states.get() instanceof Running running)) {
       return Stream.empty();
     }
-    return running.replica().getEngine().getStateStatistics().entrySet().stream()
+    StageEngine engine = running.replica().getEngine();
+    // A shared table counts for one of its components, but each has its own rows.
+    Map<String, StateStatistics> statistics = engine.getStateStatistics();
+    return context.getStage().components().stream()
         .map(
-            entry ->
-                new ComponentState(
-                    context.id().stage(),
-                    context.id().shard(),
-                    entry.getKey(),
-                    entry.getValue().memoryBytes(),
-                    entry.getValue().diskBytes(),
-                    includesKeys
-                        ? running.replica().getEngine().findHotKeys(entry.getKey())
-                        : List.of()));
+            name -> {
+              StateStatistics size = statistics.getOrDefault(name, new StateStatistics(0, 0, 0, 0));
+              return new ComponentState(
+                  context.id().stage(),
+                  context.id().shard(),
+                  name,
+                  size.memoryBytes(),
+                  size.diskBytes(),
+                  includesKeys ? engine.findHotKeys(name) : List.of());
+            });
   }
 
   void collectMetrics(Metrics.Samples samples) {

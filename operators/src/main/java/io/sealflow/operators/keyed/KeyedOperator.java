@@ -29,6 +29,7 @@ public class KeyedOperator implements StatefulOperator {
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
   private final KeySampler sampler = new KeySampler();
+  private boolean isSpeculative;
   private BooleanSupplier close = () -> true;
 
   /** Creates an operator. Errors show only {@code readColumns}, whatever else the rows carry. */
@@ -54,9 +55,15 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void process(int input, Rows rows) {
     context.selectInput(input);
-    sampler.addRows(rows.getRowCount(), row -> context.getGate().formatKey(input, rows, row));
+    if (!isSpeculative) {
+      sampleKeys(input, rows);
+    }
     visitChunks(
         rows.retainColumns(readColumns.get(input)), chunk -> logic.processChunk(input, chunk));
+  }
+
+  private void sampleKeys(int input, Rows rows) {
+    sampler.addRows(rows.getRowCount(), row -> context.getGate().formatKey(input, rows, row));
   }
 
   @Override
@@ -100,7 +107,8 @@ public class KeyedOperator implements StatefulOperator {
 
   @Override
   public Speculation getSpeculation() {
-    return logic.getSpeculation();
+    isSpeculative = true;
+    return new SampledSpeculation(logic.getSpeculation(), rows -> sampleKeys(0, rows));
   }
 
   @Override
