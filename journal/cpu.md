@@ -23,6 +23,16 @@ raises both figures:
 
 The later commit also has all other work since that release, such as the state store.
 
+Single verified runs followed on another such machine, each cluster by itself. The two fast ones also waited 34 and 53 s for the host's CPUs.
+
+| Run | Result |
+|---|---|
+| `pivara` as above, 25 s measured | 9.34 cores. That machine was not compared with 25aab069; the development machine had given 7.35, against 8.31 before these changes |
+| With one shard for 17 low-rate stages | 8.12 cores |
+| With `--shards 1` | 8.28 cores, and a hold p99 of 2.5 s |
+| `main --warm-up 60 --duration 20` | 1.23 cores, or 1.63M events per CPU-second: 4.6 times the peer's 354,000, which was measured earlier and after a warm-up of 20 s |
+| `main` at 20M and 30M events/s | Not sustained: 10.6M and 14.1M were acknowledged, on 13 to 14 server cores. Not profiled |
+
 ## Each change
 
 The development machine ran at load averages of 15 to 160, so these are shares of single profiles, or pairs of single-threaded runs. ENGINE is `EngineBenchmark pivara` with a third of the load,
@@ -32,7 +42,7 @@ in ns for each event and replica; 100 ns are 0.6 cores.
 |---|---|
 | A zone's workers in one JVM | The workers' compilers fell from 0.46 to 0.16 cores, 50 to 70 s after the start |
 | [Fusing the two card components](fused-components.md) | The workers' event loops fell from 5.0 to 4.1 cores, together with the next two. Probes of custom tables: 0.63 to 0.44 in a pair of clusters |
-| Spans of up to 32,768 rows for origins with many feeds | Workers' message handling fell from 0.29 to 0.17 cores. Evaluation on ingest nodes did not change |
+| Spans of up to 32,768 rows for origins with many feeds, **withdrawn** | Workers' message handling fell from 0.29 to 0.17 cores, and evaluation on ingest nodes did not change. But workers that restart at nine offsets no longer caught up in time (`CatchUpTest`); the cause was not isolated. All figures here include it |
 | Sorting microseconds that are whole milliseconds as such | With fusion, sorting fell from 0.31 to 0.18 cores. Such times had seemed too distinct to be packed with the next key |
 | Merging digests without a point for each event | 0.13 to about 0.06 cores. What remains are cache misses on each log's state |
 | Ranges and comparisons in forms that C2 vectorizes with AVX-512 | ENGINE: the feeds 97 to 84 ns. For each value, a range takes 0.08 ns instead of 0.39, and a comparison 0.20 instead of 0.46. With AVX2 they take 0.98 and 0.71, so a node selects the form |
@@ -46,7 +56,7 @@ in ns for each event and replica; 100 ns are 0.6 cores.
 | One feed for the two merchant aggregates (`combine=false`) | ENGINE: they save 10 ns, and `currency_minutes` loses as much. Combining per component within a shared feed was not built |
 | A generated loop for each custom component | Not built. The interface call is 4 ns of ENGINE; a prototype with forced inlining gained 22 ns there, and nothing on nodes |
 | The Vector API | Not built. It is an incubator module, which every JVM would have to load with a warning. The two loops above needed none |
-| Single shards for low-rate stages by default | Not built. No rule tells `validation_result = 'valid'` from `channel = 'atm'` before there is data, and a wrong guess caps throughput |
+| Single shards for low-rate stages by default | Not built. No rule tells `validation_result = 'valid'` from `channel = 'atm'` before there is data, and a wrong guess caps throughput. Set by hand, it saved 13% in one pair of runs |
 | Each log evaluated in one zone only | Not built. It would send all rows across zones |
 
 ## What separates it from the target

@@ -158,9 +158,9 @@ final class ChunkSender {
         group.isEvaluated()
             ? getEvaluator(read.start().group()).getSpanLimit().getRowLimit()
             : Long.MAX_VALUE;
-    int sizeFactor = EntrySpan.getSizeFactor(group.getShardCount(), group.getRowStreamCount());
     EntrySpan entries =
-        EntrySpan.read(logs, read.start(), read.limits(), readCount, sizeFactor, rowLimit);
+        EntrySpan.read(
+            logs, read.start(), read.limits(), readCount, group.getShardCount(), rowLimit);
     entries.forEachMissingEntry(member.cursor::markMissing);
     if (entries.getSpan().isEmpty()) {
       return null;

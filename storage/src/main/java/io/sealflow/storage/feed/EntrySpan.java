@@ -59,7 +59,7 @@ final class EntrySpan {
    *
    * @param limits the offsets at which to stop
    * @param spanNumber varies the log that goes first
-   * @param sizeFactor see {@link #getSizeFactor}
+   * @param shardCount the number of shards among which the rows will be divided
    * @param rowLimit a positive row count after which no further entry is read
    */
   static EntrySpan read(
@@ -67,9 +67,9 @@ final class EntrySpan {
       Positions start,
       long[] limits,
       long spanNumber,
-      int sizeFactor,
+      int shardCount,
       long rowLimit) {
-    EntrySpan span = new EntrySpan(start, sizeFactor, rowLimit);
+    EntrySpan span = new EntrySpan(start, getSizeFactor(shardCount), rowLimit);
     int activeCount = start.logIndexes().length;
     int firstSlot = (int) (spanNumber * GOLDEN_RATIO % 1 * activeCount);
     int[] activeSlots = new int[activeCount];
@@ -108,12 +108,14 @@ final class EntrySpan {
   }
 
   /**
-   * Larger spans amortize the work for each stream. Beyond four times the size they delay appends
-   * by milliseconds, so they then grow more slowly.
+   * <<<<<<< HEAD Larger spans amortize the work for each stream. Beyond four times the size they
+   * delay appends by milliseconds, so they then grow more slowly. ======= Larger spans amortize the
+   * work for each shard. Beyond four times the size they delay appends by milliseconds, so they
+   * then grow more slowly. >>>>>>> parent of d0038a67 (Enlarge the spans of an origin with many
+   * feeds)
    */
-  static int getSizeFactor(int shardCount, int streamCount) {
-    int minFactor = Math.clamp(Math.ceilDiv(Math.max(shardCount, streamCount), 4), 1, 4);
-    return Math.clamp(Math.ceilDiv(shardCount, 32), minFactor, 8);
+  private static int getSizeFactor(int shardCount) {
+    return Math.clamp(Math.ceilDiv(shardCount, 32), Math.min(4, Math.ceilDiv(shardCount, 4)), 8);
   }
 
   /** Returns whether the log may have further entries below {@code limit}. */

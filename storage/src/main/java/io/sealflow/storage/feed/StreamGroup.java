@@ -112,15 +112,6 @@ final class StreamGroup {
     hasFullSpans = true;
   }
 
-  /** Returns the number of streams that get their own part of each span. */
-  int getRowStreamCount() {
-    int count = 0;
-    for (Member member : members) {
-      count += member.getStream().getView() instanceof FeedView.Rows ? 1 : 0;
-    }
-    return count;
-  }
-
   /** Returns the highest shard that a stream reads, plus 1. */
   int getShardCount() {
     int maxShard = 0;
