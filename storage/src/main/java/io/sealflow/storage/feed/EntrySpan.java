@@ -108,11 +108,8 @@ final class EntrySpan {
   }
 
   /**
-   * <<<<<<< HEAD Larger spans amortize the work for each stream. Beyond four times the size they
-   * delay appends by milliseconds, so they then grow more slowly. ======= Larger spans amortize the
-   * work for each shard. Beyond four times the size they delay appends by milliseconds, so they
-   * then grow more slowly. >>>>>>> parent of d0038a67 (Enlarge the spans of an origin with many
-   * feeds)
+   * Larger spans amortize the work for each shard. Beyond four times the size they delay appends by
+   * milliseconds, so they then grow more slowly.
    */
   private static int getSizeFactor(int shardCount) {
     return Math.clamp(Math.ceilDiv(shardCount, 32), Math.min(4, Math.ceilDiv(shardCount, 4)), 8);
