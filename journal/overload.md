@@ -46,3 +46,9 @@ Real processes on 6 to 8 cores of a busy machine, one run each. The leader's pro
 In seed 20, an ingest node read the heartbeats of 17 ended leases up to 7 s late. The leader stored them as established, they formed a silent majority, and no window closed again. A paused node does the same.
 Requiring a second replica's contact was not enough: in seed 44 of the next 60, the leader's own links were slow, and all reports were up to 27 s late.
 The span of a lease's contacts is now measured on each replica's clock, and two must confirm it. Two replicas that both read their sockets a timeout late can still cause it.
+
+## Open
+
+- Seed 44 of `simulate --slow-nodes` still exceeds the 60 s for its producers' outcomes. It has the smallest journals and 39 producers, so it may be [the scenario's capacity](bug-full-journal-many-producers.md); that was not traced after the fix.
+- 20M events/s was not sustained in any run. With the batches, the nine ingest nodes' loops were about 90% busy, and evaluated two thirds of the input. The change for slow syncs has not run at that rate.
+- The leader serves fewer than 1,000 short sessions a second on a busy machine. Each membership change still reads all retired names.
