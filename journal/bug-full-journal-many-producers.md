@@ -24,3 +24,8 @@ Each row counts the failures among those seven seeds and one more. A change of t
 With the first three fixes, one traced seed still offered about five times what its journals could pass. Its outputs are truncated only behind two consumers that commit at random, so each budget takes
 seconds to pass, whatever the cluster does. The input continues while the test waits, so a fixed timeout cannot hold. An overloaded seed's bursts now total as many rows as in the other scenarios.
 The budget, the rate of requests, the faults, the timeouts and the seeds are unchanged.
+
+## Open
+
+Of all 100 seeds, seed 74 still exceeds the timeout. Its 12 members now advance evenly, but by 7 operations a second while each offers 27, through a budget of 196 KB.
+A shorter truncation cycle while a journal is full is the remaining remedy; it helped in the experiment above, and is not built.
