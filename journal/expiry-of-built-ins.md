@@ -31,6 +31,9 @@ A timer for each key would double the state, and be rewritten by each record. A 
 by 1.5 `ttl` of keys. Its position is the sealed time modulo that period. A stored position would differ between the parents of a resharding, and one that
 starts at 0 after each restart never reaches the last keys of a node that restarts more often than every half `ttl`.
 
+On a local cluster with 256 MiB a node, a `deduplicate` with `ttl: 2h` got 16 hours of 600,000 new string IDs each. From the third hour on, each replica's
+state on disk varied between 72 and 224 MB with compaction, and did not grow.
+
 ## Periods
 
 `every` keeps the last result of each key in a table that is windowed by the period, so the close of windows emits, spills and reshards it.
