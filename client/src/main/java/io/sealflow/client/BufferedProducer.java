@@ -215,7 +215,7 @@ final class BufferedProducer implements Producer {
                   abort();
                   return true;
                 });
-    if (!buffer.isLoopThread()) {
+    if (buffer.mayBlock()) {
       long savedSequence;
       do {
         savedSequence = getLastSavedSequence();

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Linger {
   private static final long MIN_LINGER_NANOS = Duration.ofMillis(8).toNanos();
+
+  /** A caller that sends batches has already chosen how long its events wait. */
+  private static final long MIN_BATCH_LINGER_NANOS = Duration.ofNanos(1_500_000).toNanos();
+
   private static final long MAX_LINGER_NANOS = Duration.ofMillis(100).toNanos();
 
   /** After this many calls without a wait, one waits again, to detect a steady load. */
@@ -26,10 +30,12 @@ final class Linger {
    * Returns the delay of the next flush; 0 or less for none.
    *
    * @param isAcknowledged whether the calls of the previous flush have their outcomes
+   * @param hasBatch whether a batch waits, and not only single events
    */
-  long planFlush(long nowNanos, boolean isAcknowledged) {
+  long planFlush(long nowNanos, boolean isAcknowledged, boolean hasBatch) {
     immediateCallCount = isAcknowledged ? Math.max(0, immediateCallCount - 1) : 0;
-    long lingerNanos = Math.min(MAX_LINGER_NANOS, Math.max(MIN_LINGER_NANOS, meanCommitNanos / 2));
+    long minNanos = hasBatch ? MIN_BATCH_LINGER_NANOS : MIN_LINGER_NANOS;
+    long lingerNanos = Math.min(MAX_LINGER_NANOS, Math.max(minNanos, meanCommitNanos / 2));
     long delayNanos =
         lastFlushNanos == null || immediateCallCount > 0
             ? 0

@@ -38,6 +38,7 @@ final class ProducerSession {
   private final SealAdmission admission;
   private final ConfirmedEventTime eventTimes;
   private final ReplayMemory replayMemory;
+  private final CallbackExecutor callbacks;
 
   /** Requests that wait for credit, or behind one that does. */
   private final ArrayDeque<ProducerRequest> waitingRequests = new ArrayDeque<>();
@@ -64,12 +65,14 @@ final class ProducerSession {
       boolean isProxied,
       QuorumWriter writer,
       ReplayMemory replayMemory,
+      CallbackExecutor callbacks,
       Consumer<ProducerSession> onRequestsAvailable) {
     this.loop = loop;
     this.options = options;
     this.isProxied = isProxied;
     this.writer = writer;
     this.replayMemory = replayMemory;
+    this.callbacks = callbacks;
     source = writer.getSource();
     lastOutcomeNanos = loop.getMonotonicNanos();
     admission = new SealAdmission(loop, writer, options.timeout());
@@ -80,7 +83,11 @@ final class ProducerSession {
     assembler = new EntryAssembler(source, writer, state, retries);
     buffer =
         new RequestBuffer(
-            source, options, state.lastSequence() + 1, () -> onRequestsAvailable.accept(this));
+            source,
+            options,
+            state.lastSequence() + 1,
+            callbacks::isCallbackThread,
+            () -> onRequestsAvailable.accept(this));
   }
 
   long getId() {
@@ -194,7 +201,7 @@ final class ProducerSession {
         assembler.recordAcknowledgement(events.getSequence(events.batch.rowCount() - 1));
       }
       lastOutcomeNanos = loop.getMonotonicNanos();
-      request.complete();
+      callbacks.execute(request::complete);
     }
   }
 
@@ -250,7 +257,7 @@ final class ProducerSession {
       if (request instanceof EventsRequest events) {
         replayMemory.releaseBytes(events.reservedBytes);
       }
-      request.fail(error);
+      callbacks.execute(() -> request.fail(error));
     }
   }
 
@@ -354,7 +361,8 @@ final class ProducerSession {
       if (violation != null && regions.isEmpty()) {
         waitingRequests.removeFirst();
         buffer.releaseWeight(seal.getWeight());
-        seal.fail(new ProducerException(Code.SEAL_REFUSED, violation));
+        ProducerException refusal = new ProducerException(Code.SEAL_REFUSED, violation);
+        callbacks.execute(() -> seal.fail(refusal));
         return true;
       } else if (violation != null || admission.mustWait(seal.region)) {
         break;

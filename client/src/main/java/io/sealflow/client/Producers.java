@@ -24,10 +24,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The producers of one client. They append together, so that they share messages: at once after an
- * idle period, and otherwise as {@link Linger} decides.
+ * The producers of one event loop. They append together, so that they share messages: at once after
+ * an idle period, and otherwise as {@link Linger} decides.
  */
-public final class Producers {
+final class Producers {
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
   private static final Duration ALARM_POLL_PERIOD = Duration.ofSeconds(2);
@@ -39,36 +39,44 @@ public final class Producers {
   private final Queue<ProducerSession> readySessions = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final Set<Opening> openings = new LinkedHashSet<>();
-  private final ReplayMemory replayMemory = new ReplayMemory();
+  private final ReplayMemory replayMemory;
+  private final CallbackExecutor callbacks;
   private final Linger linger = new Linger();
   private EventLoop.@Nullable Timer ticker;
   private @Nullable ProducerSession lastFlushedSession;
   private long lastAlarmPollNanos;
   private List<String> storageAlarms = List.of();
 
-  public Producers(EventLoop loop, LogWriters writers, ControllerClient controllers) {
+  Producers(
+      EventLoop loop,
+      LogWriters writers,
+      ControllerClient controllers,
+      ReplayMemory replayMemory,
+      CallbackExecutor callbacks) {
+    this.replayMemory = replayMemory;
+    this.callbacks = callbacks;
     this.controllers = controllers;
     this.loop = loop;
     this.writers = writers;
   }
 
-  /** As {@link #open(ProducerOptions, SessionStart)}, in a new epoch. */
-  public CompletableFuture<Producer> open(ProducerOptions options) {
-    return open(options, SessionStart.OPENING);
+  /** Includes those that are being opened. */
+  int getProducerCount() {
+    return openings.size() + sessions.size();
   }
 
   /**
    * Joins the source's producer set, fences and recovers any earlier session of the same name, and
-   * starts a new one. May be called from any thread.
+   * starts a new one.
    */
-  public CompletableFuture<Producer> open(ProducerOptions options, SessionStart start) {
+  CompletableFuture<Producer> open(ProducerOptions options, SessionStart start) {
     CompletableFuture<Producer> future = new CompletableFuture<>();
-    loop.execute(() -> openings.add(new Opening(options, start, future)));
+    openings.add(new Opening(options, start, future));
     return future;
   }
 
   /** Ends all sessions at once; called on the event loop when the client closes or is refused. */
-  public void abortAll(String reason) {
+  void abortAll(String reason) {
     List.copyOf(openings).forEach(opening -> opening.onFenced(reason));
     List.copyOf(sessions).forEach(session -> session.end(Code.OUTCOME_UNKNOWN, reason));
   }
@@ -86,10 +94,12 @@ public final class Producers {
       appendReadySessions();
       return;
     }
+    ProducerSession first = readySessions.peek();
     long delayNanos =
         linger.planFlush(
             loop.getMonotonicNanos(),
-            lastFlushedSession == null || lastFlushedSession.isAcknowledged());
+            lastFlushedSession == null || lastFlushedSession.isAcknowledged(),
+            first != null && first.getBuffer().hasBatch());
     if (delayNanos > 0) {
       loop.schedule(Duration.ofNanos(delayNanos), this::flushSessions);
     } else {
@@ -183,7 +193,13 @@ public final class Producers {
       finishOpening();
       ProducerSession opened =
           new ProducerSession(
-              loop, options, request.isProxied(), writer, replayMemory, Producers.this::markReady);
+              loop,
+              options,
+              request.isProxied(),
+              writer,
+              replayMemory,
+              callbacks,
+              Producers.this::markReady);
       session = opened;
       sessions.add(opened);
       if (ticker == null) {

@@ -8,7 +8,7 @@ final class ReplayMemory {
   private long availableBytes = Runtime.getRuntime().maxMemory() / 4;
 
   /** Returns false, and reserves nothing, if less than {@code byteCount} is available. */
-  boolean reserveBytes(long byteCount) {
+  synchronized boolean reserveBytes(long byteCount) {
     if (byteCount > availableBytes) {
       return false;
     }
@@ -16,7 +16,7 @@ final class ReplayMemory {
     return true;
   }
 
-  void releaseBytes(long byteCount) {
+  synchronized void releaseBytes(long byteCount) {
     availableBytes += byteCount;
   }
 }

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class RequestBuffer {
   private final Schema schema;
   private final ProducerOptions options;
   private final Runnable onRequestsAvailable;
+  private final BooleanSupplier isCallbackThread;
   private final Thread loopThread = Thread.currentThread();
   private List<ProducerRequest> requests = new ArrayList<>();
   private final BatchBuilder rows;
@@ -42,7 +44,12 @@ final class RequestBuffer {
 
   /** Must be called on the event loop, whose thread this buffer never blocks. */
   RequestBuffer(
-      Source source, ProducerOptions options, long nextSequence, Runnable onRequestsAvailable) {
+      Source source,
+      ProducerOptions options,
+      long nextSequence,
+      BooleanSupplier isCallbackThread,
+      Runnable onRequestsAvailable) {
+    this.isCallbackThread = isCallbackThread;
     this.source = source;
     schema = source.schema();
     this.options = options;
@@ -155,6 +162,13 @@ final class RequestBuffer {
     return callCount - flushCount;
   }
 
+  /** Returns whether the first waiting call has sent a batch. */
+  synchronized boolean hasBatch() {
+    return !requests.isEmpty()
+        && requests.get(0) instanceof EventsRequest events
+        && !events.hasSingleSends();
+  }
+
   synchronized void releaseWeight(long weight) {
     bufferedWeight -= weight;
     notifyAll();
@@ -168,6 +182,11 @@ final class RequestBuffer {
 
   synchronized boolean isClosed() {
     return failure != null;
+  }
+
+  /** Returns false on the threads that acknowledge events and complete their futures. */
+  boolean mayBlock() {
+    return !isLoopThread() && !isCallbackThread.getAsBoolean();
   }
 
   boolean isLoopThread() {
@@ -209,7 +228,7 @@ final class RequestBuffer {
 
   /** A request that exceeds the whole buffer is admitted when the buffer is empty. */
   private void waitForCapacity(long weight) {
-    long remainingNanos = isLoopThread() ? 0 : options.timeout().toNanos();
+    long remainingNanos = mayBlock() ? options.timeout().toNanos() : 0;
     while (failure == null
         && bufferedWeight > 0
         && bufferedWeight + weight > options.maxBufferedEvents()) {

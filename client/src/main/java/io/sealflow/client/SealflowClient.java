@@ -34,8 +34,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to a cluster: one event loop thread and one socket for each node in use. Any number
- * of producers, consumers and administration clients can share it.
+ * A connection to a cluster: one event loop thread and one socket for each node in use, or a few of
+ * both with many producers. Any number of producers, consumers and administration clients can share
+ * it.
  */
 public final class SealflowClient implements AutoCloseable {
   /** A client that makes no calls must still know a controller after all have been replaced. */
@@ -59,6 +60,7 @@ public final class SealflowClient implements AutoCloseable {
   private final PendingResults consumerCalls = new PendingResults();
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final List<Consumer<RuntimeException>> closeListeners = new ArrayList<>();
+  private @Nullable Supplier<SealflowClient> furtherClientFactory;
 
   /** Creates a client on an event loop and a network that the caller owns, as in a simulation. */
   public SealflowClient(EventLoop loop, Network network, List<NodeSpec> nodes) {
@@ -102,8 +104,44 @@ public final class SealflowClient implements AutoCloseable {
   /** Waits until one of {@code nodeIds} has accepted {@code credential}. */
   public static SealflowClient connect(
       ClusterFile cluster, Credential credential, List<Integer> nodeIds) {
+    Connection connection = createConnection(cluster, credential, "sealflow-client");
+    SealflowClient client = connection.client;
+    NettyNetwork network = connection.network;
+    client.furtherClientFactory = () -> client.startFurtherClient(cluster, credential);
+    // A server that refuses the credential first may itself turn out to be revoked.
+    CompletableFuture<String> initialRefusal = new CompletableFuture<>();
+    network.setRefusalListener(initialRefusal::complete);
+    try {
+      network.connectToAny(nodeIds, CONNECT_TIMEOUT).join();
+    } catch (CompletionException exception) {
+      client.close();
+      if (initialRefusal.isDone()) {
+        throw new ClusterException(initialRefusal.join(), exception);
+      }
+      throw (ClusterException) Objects.requireNonNull(exception.getCause());
+    }
+    connection.setListeners(cluster);
+    return client;
+  }
+
+  /** A client and the network that it owns. */
+  private record Connection(SealflowClient client, NettyNetwork network) {
+    void setListeners(ClusterFile cluster) {
+      client.loop.execute(() -> network.setRefusalListener(client::handleRefusal));
+      if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
+        client.loop.execute(() -> {
+            network.setDialFailureListener(client.nodeLocator::locateNode);
+            client.loop.scheduleRepeating(
+                CONTROLLER_REFRESH_PERIOD, client.getControllerClient()::refreshControllers);
+          });
+      }
+    }
+  }
+
+  private static Connection createConnection(
+      ClusterFile cluster, Credential credential, String threadName) {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    NettyEventLoop loop = new NettyEventLoop("sealflow-client", failure::complete);
+    NettyEventLoop loop = new NettyEventLoop(threadName, failure::complete);
     NettyNetwork network = NettyNetwork.createClient(loop, cluster, credential);
     SealflowClient client =
         new SealflowClient(
@@ -114,33 +152,23 @@ public final class SealflowClient implements AutoCloseable {
             credential.getPrincipal(),
             network::addNode);
     client.addCloseListener(cause -> loop.close());
-    // A server that refuses the credential first may itself turn out to be revoked.
-    CompletableFuture<String> initialRefusal = new CompletableFuture<>();
-    network.setRefusalListener(initialRefusal::complete);
     var unused =
         failure.thenAccept(
             cause ->
                 client.notifyClosed(
                     new ClusterException("the client has failed: " + cause, cause)));
-    try {
-      network.connectToAny(nodeIds, CONNECT_TIMEOUT).join();
-    } catch (CompletionException exception) {
-      client.close();
-      if (initialRefusal.isDone()) {
-        throw new ClusterException(initialRefusal.join(), exception);
-      }
-      throw (ClusterException) Objects.requireNonNull(exception.getCause());
-    }
-    loop.execute(() -> network.setRefusalListener(client::handleRefusal));
-    if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
-      loop.execute(
-          () -> {
-            network.setDialFailureListener(client.nodeLocator::locateNode);
-            loop.scheduleRepeating(
-                CONTROLLER_REFRESH_PERIOD, client.getControllerClient()::refreshControllers);
-          });
-    }
-    return client;
+    return new Connection(client, network);
+  }
+
+  /** Starts a client for further producers. Each of the two ends with the other. */
+  private SealflowClient startFurtherClient(ClusterFile cluster, Credential credential) {
+    Connection connection = createConnection(cluster, credential, "sealflow-producers");
+    SealflowClient further = connection.client;
+    connection.setListeners(cluster);
+    further.loop.execute(
+        () -> further.addCloseListener(cause -> loop.execute(() -> notifyClosed(cause))));
+    addCloseListener(cause -> further.close());
+    return further;
   }
 
   /**
@@ -156,8 +184,14 @@ public final class SealflowClient implements AutoCloseable {
    */
   public CompletableFuture<Producer> openProducer(ProducerOptions options, SessionStart start) {
     return producerOpenings.trackResult(
-        submit(() -> getService(Producers.class, this::createProducers))
-            .thenCompose(producers -> producers.open(options, start)));
+        CompletableFuture.completedFuture(options)
+            .thenComposeAsync(
+                unused ->
+                    getService(
+                            ProducerLoops.class,
+                            () -> new ProducerLoops(this, furtherClientFactory))
+                        .openProducer(options, start),
+                loop));
   }
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */
@@ -297,13 +331,18 @@ public final class SealflowClient implements AutoCloseable {
     loop.execute(() -> notifyClosed(new IllegalStateException("the client is closed")));
   }
 
-  private Producers createProducers() {
+  /** Event loop only. */
+  Producers createProducers(ReplayMemory replayMemory, CallbackExecutor callbacks) {
     if (!IS_WARM_UP_STARTED.getAndSet(true)) {
       var unusedWarmUp = CompletableFuture.runAsync(FailoverWarmUp::linkMessageCode);
     }
     Producers producers =
         new Producers(
-            loop, new LogWriters(loop, network, getControllerClient()), getControllerClient());
+            loop,
+            new LogWriters(loop, network, getControllerClient()),
+            getControllerClient(),
+            replayMemory,
+            callbacks);
     closeListeners.add(0, cause -> producers.abortAll("the client was closed"));
     var unused = refusal.thenAccept(producers::abortAll);
     return producers;

@@ -23,6 +23,7 @@ class RequestBufferTest {
           new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of(), 0),
           ProducerOptions.of("source", "name").withMaxBufferedEvents(8),
           0,
+          () -> false,
           () -> {});
 
   @Test
