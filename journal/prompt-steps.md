@@ -39,6 +39,27 @@ First version, with the feeds of dense sources evaluated on background threads:
 
 So the control path takes 37 ms, and steps as entries of a written log could save only the 5 ms of Raft. They were not tried. Most of the time is spent waiting for rows behind busy event loops.
 
+With the remedies below, and the client's several loops:
+
+| Milliseconds after the mark is due | p50 | p99 | Without background threads, p50 |
+|---|---|---|---|
+| Acknowledged | 8 | 17 | 16 |
+| The leader has all marks | 19 | 31 | 33 |
+| Proposed | 28 | 44 | 42 |
+| Committed | 33 | 50 | 49 |
+| A worker knows it | 36 | 60 | 52 |
+| Two replicas begin it | 61 | 164 | 1,595 |
+| They have applied it | 70 | 183 | 1,605 |
+| The consumer has the hold | 83 | 224 | 1,583 |
+| **From the crossing event** | **122** | **255; 312 with the last second of the run** | 1,610 |
+| Server cores | 13.7 | | 14.4 |
+
+The run without background threads was not sustained, and its host withheld 55 CPU-seconds, against 4. A pipeline with prompt stages now always uses them for dense sources.
+
+**The targets are missed:** a p99 of 150 ms, and 15% more CPU than `pivara`, which took 10.8 cores with background threads on earlier code. The 25 s hold only about 300 holds, so the p99 is nearly the maximum.
+The tail arises before a step begins. Sampled on the loops were young collections of 25 ms and more, single calls of 28 to 44 ms in operators and folds, `WindowTable.freePages` (40 ms) and the eviction of a checkpoint (60 to 100 ms).
+None of them is sliced yet. Not tried: a notice of each mark's commit (up to 10 ms), a longer minor interval, no lanes in prompt stages, a concurrent collector, and any run with a killed or slow node.
+
 ## What failed
 
 | Observation | Cause | Remedy |

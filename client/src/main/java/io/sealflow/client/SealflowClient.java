@@ -129,11 +129,12 @@ public final class SealflowClient implements AutoCloseable {
     void setListeners(ClusterFile cluster) {
       client.loop.execute(() -> network.setRefusalListener(client::handleRefusal));
       if (!cluster.getNodeIds(NodeRole.CONTROLLER).isEmpty()) {
-        client.loop.execute(() -> {
-            network.setDialFailureListener(client.nodeLocator::locateNode);
-            client.loop.scheduleRepeating(
-                CONTROLLER_REFRESH_PERIOD, client.getControllerClient()::refreshControllers);
-          });
+        client.loop.execute(
+            () -> {
+              network.setDialFailureListener(client.nodeLocator::locateNode);
+              client.loop.scheduleRepeating(
+                  CONTROLLER_REFRESH_PERIOD, client.getControllerClient()::refreshControllers);
+            });
       }
     }
   }

@@ -358,7 +358,7 @@ public final class FeedServer {
         releases.recordPass();
         updateIntervals();
       }
-      scheduler.beginPeriod(tick * TICK_MILLIS, passKind, isPassLate);
+      scheduler.beginPeriod(tick * TICK_MILLIS, passKind, isPassUrgent());
     }
     boolean hadCurrentReads = scheduler.hasCurrentReads();
     isPassRunning = pipeline != null && scheduler.serveNextStream();
@@ -371,5 +371,9 @@ public final class FeedServer {
       requestFlush();
     }
     hasUnflushedChunks |= isPassRunning;
+  }
+
+  private boolean isPassUrgent() {
+    return isPassLate || (servedPipeline != null && servedPipeline.getTopology().hasMinorSteps());
   }
 }

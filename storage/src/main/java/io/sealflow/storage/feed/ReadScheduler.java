@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * guaranteed share. No stream waits for another's reader.
  *
  * <p>A backlog is evaluated on background threads. So are the large reads of current streams while
- * the event loop is saturated, which would otherwise leave it no time for the backlog.
+ * the event loop is saturated, which would otherwise leave it no time for the backlog, and in a
+ * pipeline with prompt stages, whose steps wait for each pass (journal/prompt-steps.md).
  */
 final class ReadScheduler {
   /** One of this many reads is for lagging streams, if there are any. */
@@ -36,7 +37,7 @@ final class ReadScheduler {
   private final StreamQueues laggingStreams = new StreamQueues();
   private @Nullable Delivery delivery;
   private long readCount;
-  private boolean isSaturated;
+  private boolean isUrgent;
 
   // Numbers of background spans, counted from the server's start.
   private long deliveredSpanCount;
@@ -77,10 +78,10 @@ final class ReadScheduler {
   /**
    * Makes the entries that have been committed until now due, in the groups of {@code kind}.
    *
-   * @param isLate whether the previous pass was still running when this one became due
+   * @param isUrgent whether the large reads of current streams go to background threads
    */
-  void beginPeriod(long nowMillis, PassKind kind, boolean isLate) {
-    isSaturated = isLate;
+  void beginPeriod(long nowMillis, PassKind kind, boolean isUrgent) {
+    this.isUrgent = isUrgent;
     for (StreamGroup group : groups.values()) {
       group.beginPeriod(logs, nowMillis, kind);
       group.getMembers().forEach(this::enqueue);
@@ -210,7 +211,7 @@ final class ReadScheduler {
 
   private boolean usesBackground(Member member) {
     return member.group.isEvaluated()
-        && (member.getStream().isLagging() || (isSaturated && member.group.hasFullSpans()));
+        && (member.getStream().isLagging() || (isUrgent && member.group.hasFullSpans()));
   }
 
   /** Returns whether the stream is ready. */
