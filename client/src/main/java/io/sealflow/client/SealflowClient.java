@@ -165,6 +165,11 @@ public final class SealflowClient implements AutoCloseable {
   private SealflowClient startFurtherClient(ClusterFile cluster, Credential credential) {
     Connection connection = createConnection(cluster, credential, "sealflow-producers");
     SealflowClient further = connection.client;
+    // All controllers of the cluster file may have been replaced since this client connected.
+    var controllers = getControllerClient().findControllers();
+    if (controllers != null) {
+      further.loop.execute(() -> further.getControllerClient().setControllers(controllers));
+    }
     connection.setListeners(cluster);
     further.loop.execute(
         () -> further.addCloseListener(cause -> loop.execute(() -> notifyClosed(cause))));

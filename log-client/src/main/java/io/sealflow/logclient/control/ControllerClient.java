@@ -51,6 +51,7 @@ public final class ControllerClient {
   private final CallRouter router;
   private Predicate<ForwardedMessage> forwardedMessageFilter = envelope -> true;
   private final Map<Long, PendingCall<?>> calls = new LinkedHashMap<>();
+  private @Nullable ControllerSet controllerSet;
   private int controllerSetVersion;
   private int refreshCount;
   private int leaderId;
@@ -101,12 +102,18 @@ public final class ControllerClient {
       return;
     }
     controllerSetVersion = controllers.version();
+    controllerSet = controllers;
     controllers.members().forEach(network::addNode);
     controllerIds.clear();
     controllerIds.addAll(controllers.getMemberIds());
     if (!controllerIds.contains(leaderId)) {
       setLeader(controllerIds.get(0));
     }
+  }
+
+  /** Returns the last argument of {@link #setControllers} that took effect, or null. */
+  public @Nullable ControllerSet findControllers() {
+    return controllerSet;
   }
 
   /** Asks the next controller in turn whether the set of controllers has changed. */
