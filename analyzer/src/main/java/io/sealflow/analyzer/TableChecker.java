@@ -52,7 +52,9 @@ record TableChecker(Analysis analysis) {
   }
 
   private boolean holdsKey(ComponentAnalysis component, Sink sink) {
-    if (component.coordination() == Coordination.NONE || component.hasUnsealedReader()) {
+    if (component.coordination() == Coordination.NONE
+        || component.hasUnsealedReader()
+        || component.component().broadcastsRight()) {
       return false;
     }
     List<Set<String>> copies =
