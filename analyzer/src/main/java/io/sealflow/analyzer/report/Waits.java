@@ -64,7 +64,7 @@ final class Waits {
         .orElseGet(() -> delays.getDelayMillis(awaited));
   }
 
-  /** The last record of a session waits for the seal of the last millisecond of the gap. */
+  /** The last record of a session waits for the gap, whose end may lie within a millisecond. */
   private static SealTerm delayByGap(SealTerm term, ComponentAnalysis component) {
     long gapMillis = component.component().timing().sessionGapMillis();
     return gapMillis == 0 || term.awaitsEndOfStream()
@@ -76,9 +76,7 @@ final class Waits {
                 .map(
                     field ->
                         new SealTerm.TimeField(
-                            field.name(),
-                            field.window(),
-                            field.closing().appendShift(1 - gapMillis)))
+                            field.name(), field.window(), field.closing().appendShift(-gapMillis)))
                 .toList());
   }
 
