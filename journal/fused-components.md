@@ -40,3 +40,5 @@ The shard's own run only hashes those logs (`FollowingLog`), and takes them over
 - If both components fail, the second is reported only once the first is repaired.
 
 `FusedComponentsTest` has directed cases, and `simulate --poison` a fused pair with timers.
+Two of its seeds stalled for up to 48 s at the switch point of a corrected jar. The first guess, that the other component's log suspended the checkpoint, was wrong: the running shards took the
+pool of checkpoint buffers at every tick. That checkpoint now ignores the pool.

@@ -11,6 +11,7 @@ import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import io.sealflow.client.ConsumerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
@@ -142,6 +143,20 @@ class FusedComponentsTest extends PoisonFixture {
 
     assertNumbers("second", 49);
     assertRejoined();
+  }
+
+  /** Without a partial run, the own run holds a log that is ahead of the switch point. */
+  @Test
+  void correctedJarResumesAtOnceAfterBothComponentsHaveFailed() {
+    FAILING_IDS.put("second", 35L);
+    stopFirstComponent();
+    sendHour(3);
+
+    var change = checkChange(Placement.SEAL, 2).change();
+    var _ = new ReplacementClient(client).replace(change, ReplacementClient.DEFAULT_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(readColumn("first.out", "number")).hasSizeGreaterThanOrEqualTo(30);
   }
 
   @Test

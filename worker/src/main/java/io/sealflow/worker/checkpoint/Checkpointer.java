@@ -113,6 +113,8 @@ public final class Checkpointer {
    */
   private boolean isInheritedStateDue;
 
+  private boolean ignoresMemoryLimit;
+
   private boolean isRequested;
   private long startedCount;
   private long installedNumber;
@@ -204,7 +206,7 @@ public final class Checkpointer {
    */
   public boolean onBoundary() {
     // A checkpoint without memory becomes due again at the next tick.
-    isDue = isInheritedStateDue || (isDue && hasSnapshotMemory());
+    isDue = isInheritedStateDue || (isDue && (ignoresMemoryLimit || hasSnapshotMemory()));
     isInheritedStateDue = false;
 
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
@@ -267,6 +269,14 @@ public final class Checkpointer {
   public boolean maintainState() {
     boolean isPausing = settlement != null || (snapshot != null && snapshotSpillNames == null);
     return !isPausing && target.getEngine().maintainState();
+  }
+
+  /**
+   * Lets checkpoints exceed their pool. A shard that waits for one to reach a corrected jar could
+   * otherwise lose the pool to the running shards at every tick.
+   */
+  public void ignoreMemoryLimit() {
+    ignoresMemoryLimit = true;
   }
 
   /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */
