@@ -25,6 +25,14 @@ Each is one run on a shared 32-core machine, with a load average of 30 to 48. Ev
 During those 48 s the parent changed millions of keys, and compaction replaced the files that had been copied. Flush and copy are therefore repeated
 until little remains, at most four times before the pause.
 
+With that change, at commit `8f0f176f`, each case ran once on a 32-core AMD EPYC virtual machine without other jobs:
+
+| Case | Result |
+|---|---|
+| 50 million keys, after a restart of all workers | The command took 67 s. Output was up to 11.9 s late, which still **misses** the target. A sink that does not read that stage was at most 0.6 s late. Verified |
+| Workers doubled under overload, with a backlog of 17 s | The command took 9 s, and throughput rose from about 140,000 to 278,000 events/s. Verified |
+| `bench --workload pivara --replace --workers 9` at 2M events/s | No figures: its timeout of 170 s ended the verification. The switches began 38 s and 59 s apart, not 22 s, so they were slow. The virtual CPUs waited 920 s for the host, and the cause is not known |
+
 ## Tried for ingest nodes, and not kept
 
 Added ingest nodes take over open segments, but the backlog is in closed segments, which only their three replicas can evaluate. The trial
