@@ -39,4 +39,7 @@ A model-run test of 19 components on workers of 256 MiB, with resharding to 26 a
 The first cause was a guess that matched the numbers, and the second may explain part of the first dumps too. With both changes, the case passed its one run with two replacements and two corruptions.
 In between, it hung on a third fault: a checkpoint listed the runs of a sliding aggregate's scratch tables, which compaction then deleted. Such stores now keep scratch names.
 
+A later test ended workers of 128 MiB without a fault. Its dump had 57 MiB of pages and indexes against 33 reported: a table that had shrunk still used a few pages of each of its shared arrays.
+Tables in a state pool below 256 MiB no longer share arrays. Larger pools can still retain some.
+
 Tables are still measured after each slice instead of before it. The pool leaves 7/16 of the heap for that, and for about 45 MiB of classes, arenas and frames.

@@ -57,6 +57,12 @@ public final class StateCache implements AutoCloseable {
   /** The heap of the partitions in one block of a snapshot. */
   private static final long MAX_RESTORED_SLICE_BYTES = 1 << 20;
 
+  /**
+   * Pages that share an array are faster, but a table that shrinks retains such arrays beyond its
+   * estimate. A heap with a smaller pool has no margin for that (journal/memory-pool.md).
+   */
+  private static final long MIN_SHARING_POOL_BYTES = 256 << 20;
+
   private final Disk directory;
   private final MemoryBudget budget;
   private final MemoryReservation reservation;
@@ -312,6 +318,10 @@ public final class StateCache implements AutoCloseable {
   /** Returns the names of the files that the tables refer to. */
   public List<String> getFileNames() {
     return files.getFileNames();
+  }
+
+  boolean allowsSharedArrays() {
+    return reservation.getPool().getCapacityBytes() >= MIN_SHARING_POOL_BYTES;
   }
 
   long getBatchBytes() {

@@ -89,6 +89,7 @@ final class StoredPartitions {
     flags = table.getStore().flags;
     slotCodec = new SlotCodec(sharers);
     table.getStore().stored = this;
+    table.getStore().sharesArrays = cache.allowsSharedArrays();
     // The keys of the new slots may start with another field.
     maxFirstWord = entries.getRunCount() > 0 ? Long.MAX_VALUE : maxFirstWord;
   }
