@@ -215,7 +215,12 @@ final class BufferedInput {
             order ->
                 new RowBuffer(order, previous, context.spillDirectory(), context.memoryBudget()),
             this::deliver);
-    return tieSorter;
+    // Its sort buffers would otherwise stay in the heap until the next step.
+    return tieSorter.andThen(
+        () -> {
+          tieSorter = null;
+          return true;
+        });
   }
 
   private void deliver(SortedRows.Slice slice) {
