@@ -43,6 +43,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [CPU use of the controllers](controller-cpu.md)
 - [Failover on separate machines](failover.md)
 - [Measuring lag](measuring-lag.md)
+- [A dead leader's logs rolled late](bug-dead-leader-stays-live.md)
 - [Avro and Protobuf](kafka-schemas.md)
 - [Restarting controllers](controller-restarts.md), and [changing their set](controller-changes.md)
 - [Short sessions that overlap](short-sessions.md)

@@ -187,7 +187,9 @@ public final class NodeRegistry {
       Long reportTick = lastReportTicks.get(node.spec().id());
       // A new leader leaves each node's state as it is until it has evidence.
       boolean isLive =
-          reportTick == null ? node.live() && tick <= 2L * timeout : tick - reportTick <= timeout;
+          reportTick == null
+              ? node.live() && tick <= (hasEnded(node) ? 1L : 2L) * timeout
+              : tick - reportTick <= timeout;
       if (isLive != node.live()) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
         transaction.put(node.withState(isLive, node.draining()));
@@ -197,6 +199,15 @@ public final class NodeRegistry {
       isCommitting = true;
       context.getStore().commit(transaction, _ -> isCommitting = false);
     }
+  }
+
+  /**
+   * Such a node gets no extra time to find the new leader. It is often the former leader, and until
+   * it is down, its logs do not roll and a second restart can block them.
+   */
+  private boolean hasEnded(NodeRecord node) {
+    return node.hasRole(NodeRole.CONTROLLER)
+        && context.getNetwork().getPeer(node.spec().id()).isRefused();
   }
 
   private void collectMetrics(Metrics.Samples samples) {
