@@ -79,3 +79,18 @@ appends, checkpoints and controllers take that much. Halving needs a stage compi
 
 For restricted writers, ingest nodes take 0.45 cores more. Hashing and comparing are about a fifth of their profile, and each round of appends needs a second sync and two more rounds of
 messages. Letting the confirmation wait for the next group commit is untried; it would delay those entries' readers by a batch interval.
+
+## Against the release
+
+Three alternating runs of `25aab069` and `2c860c23` with the two commands of the manual, all verified and sustained. The host delayed the release's runs more: its vCPUs waited 39, 2 and 12 s, against 5, 1 and 1 s.
+
+| | `25aab069` | `2c860c23` |
+|---|---|---|
+| `main`, server cores | 2.35, 2.26, 2.16 | **2.66, 2.57, 2.32** |
+| `main`, acknowledgement p99, ms | 31, 41, 31 | 22, 20, 21 |
+| `pivara`, server cores | 15.8, 14.3, 14.4 | 11.6, 11.9, 9.3 |
+| `pivara`, peak GiB | 17.4, 16.3, 16.5 | 13.6, 13.7, 13.3 |
+| `pivara`, acknowledgement p99, ms | 46, 42, 36 | 25, 25, 22 |
+| `pivara`, seal to delivery p99, s | 1.30, 1.42, 1.37 | **1.58, 1.71**, 0.92 |
+
+`main` is worse in every pair. The suspect is the [client's earlier flush](client-loops.md), which gave the faster acknowledgements and cost 11% in one run; that is not isolated.
