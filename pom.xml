@@ -17,6 +17,7 @@
     <module>client</module>
     <module>storage</module>
     <module>store</module>
+    <module>object-store</module>
     <module>operators</module>
     <module>verifier</module>
     <module>plan</module>
@@ -62,6 +63,7 @@
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-client</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-storage</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-store</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-object-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-operators</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-verifier</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-plan</artifactId><version>${project.version}</version></dependency>

@@ -14,6 +14,7 @@
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-engine</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-migration</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-transport</artifactId></dependency>
+    <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-object-store</artifactId></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-gateway</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>runtime</scope></dependency>
     <dependency><groupId>io.sealflow</groupId><artifactId>sealflow-simulator</artifactId><scope>test</scope></dependency>
