@@ -37,4 +37,11 @@ from retentions, and compares those with the ones in effect.
 The hold names epochs and not offsets, so it needs no recovery of the logs, and a node that stores a held entry also knows the hold. Producers wait only until it is stored.
 The cost is that a sink with right results also waits if it reads a held source.
 
+The first hold assumed that every writer opens after it, and that the next version has the present rules. Both gave 300 instead of 400 again:
+
+| Case | Options |
+|---|---|
+| The controllers change from `manual` while producers run | Chosen: fence those writers once, so that they continue in a held epoch. Offsets in the hold would reach the replicas too late, after they had served later entries |
+| A replacement of the earlier release is activated after the upgrade | Chosen: admit no producer until it has ended and the new version's holds are stored, which takes seconds and follows a full stop anyway. Cancelling it would discard an operator's change. Carrying holds over would need them for sources that have no id yet |
+
 Tests: `QuietCursorTest`, `UnreadSinkTest`, `RuleUpgradeTest`, `KafkaExportTest`.

@@ -8,6 +8,7 @@ import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
@@ -16,9 +17,12 @@ import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -27,6 +31,7 @@ final class AssembledCluster {
   private final Simulation simulation;
   private final List<NodeSpec> nodes;
   private final Set<SimulatedNode> nodesWithoutBackup = new HashSet<>();
+  private final Map<Integer, NodeAssembly> assemblies = new TreeMap<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
   private boolean upgradesRules = true;
@@ -61,19 +66,21 @@ final class AssembledCluster {
       simulation.addNode(
           node,
           context ->
-              new NodeAssembly(
-                  context,
-                  new NodeAssembly.Configuration(
-                      nodes,
-                      consensus::createMember,
-                      compilers.apply(node),
-                      context.loop(),
-                      journalSettings,
-                      this.workerSettings,
-                      FeedServer.DEFAULT_PEERS_PER_TICK,
-                      upgradesRules
-                          ? new CurrentRulesPlanner(context.loop())
-                          : UpgradePlanner.NONE)));
+              assemblies.put(
+                  node.id(),
+                  new NodeAssembly(
+                      context,
+                      new NodeAssembly.Configuration(
+                          nodes,
+                          consensus::createMember,
+                          compilers.apply(node),
+                          context.loop(),
+                          journalSettings,
+                          this.workerSettings,
+                          FeedServer.DEFAULT_PEERS_PER_TICK,
+                          upgradesRules
+                              ? new CurrentRulesPlanner(context.loop())
+                              : UpgradePlanner.NONE))));
     }
   }
 
@@ -139,8 +146,16 @@ final class AssembledCluster {
     return job;
   }
 
-  /** Gives each node the setting {@code rule_upgrade: manual} from its next start. */
-  public void disableRuleUpgrade() {
-    upgradesRules = false;
+  /** Returns the most recent metadata that any node has. */
+  ClusterMetadata getMetadata() {
+    return assemblies.values().stream()
+        .map(NodeAssembly::getMetadata)
+        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
+        .orElseThrow();
+  }
+
+  /** Gives each node the setting {@code rule_upgrade} from its next start; false is manual. */
+  void setAutomaticRuleUpgrade(boolean isAutomatic) {
+    upgradesRules = isAutomatic;
   }
 }

@@ -316,7 +316,7 @@ class PoisonRecordTest extends PoisonFixture {
         .asString()
         .contains("OUTDATED_RULES", "corrected jar", "[events]");
 
-    cluster.disableRuleUpgrade();
+    cluster.setAutomaticRuleUpgrade(false);
     simulation.getNodes().forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(readColumn("subject.out", "release")).hasSize(30).endsWith((long) CORRECTED_RELEASE);

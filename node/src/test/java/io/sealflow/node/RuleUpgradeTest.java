@@ -17,6 +17,9 @@ import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.metadata.Replacement.Phase;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
@@ -29,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment that was planned by the rules of release c5113af, after a restart of all nodes. */
@@ -234,7 +238,7 @@ class RuleUpgradeTest {
     assertThat(HourlyTotalsJob.pollBatch(earlier)).isNull();
     assertThat(readColumn("refunds", "key")).containsExactly(7L);
 
-    cluster.disableRuleUpgrade();
+    cluster.setAutomaticRuleUpgrade(false);
     simulation.getNodes().forEach(SimulatedNode::restart);
     simulation.runFor(Duration.ofSeconds(15));
 
@@ -251,19 +255,69 @@ class RuleUpgradeTest {
     sendPaymentBeforeItsRate(openProducer("payments"));
     restartNodes();
 
-    ReplacementClient replacements = new ReplacementClient(client);
-    var status = waitFor(replacements.getStatus());
-    CheckedChange checked =
-        CheckedChange.check(
-            status,
-            waitFor(admin.downloadBundle(status.deployment())),
-            Bundles.create(LATEST_JOIN, Map.of()),
-            new CheckedChange.Overrides(Set.of("result"), Set.of()));
-    assertThat(checked.refusals()).isEmpty();
-    waitFor(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+    acceptPresentRules();
 
     assertThat(readTotals()).containsExactly(400L);
     assertThat(getProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"COMPILING", "PAUSING", "DRAINING", "CHECKPOINTING"})
+  void versionOfAnEarlierReleaseThatIsActivatedAfterTheUpgradeGetsNoNewEvent(Phase phase) {
+    deployLatestJoinWithState();
+    ReplacementClient replacements = new ReplacementClient(client);
+    var _ =
+        replacements.replace(
+            checkChange(
+                createBundle(LATEST_JOIN.replace("refunds]", "refunds, rates]"), RuleVersion.V3)),
+            ReplacementClient.DEFAULT_TIMEOUT);
+    simulation.runUntil(
+        () ->
+            cluster.getMetadata().getReplacement() instanceof Replacement running
+                && running.phase() == phase,
+        Duration.ofSeconds(10));
+    simulation.getNodes().forEach(SimulatedNode::restart);
+
+    Producer payments = openProducer("payments");
+    simulation.runUntil(
+        () -> cluster.getMetadata().getVersions().getActive().number() == 2, Duration.ofMinutes(1));
+    sendPaymentBeforeItsRate(payments);
+
+    assertThat(readTotals()).isEmpty();
+    acceptPresentRules();
+    assertThat(readTotals()).containsExactly(400L);
+  }
+
+  @Test
+  void holdCoversTheOpenSessionsOfAManualCluster() {
+    deployLatestJoinWithState();
+    cluster.setAutomaticRuleUpgrade(false);
+    restartNodes();
+    Producer payments = openProducer("payments");
+    Producer live = openProducer("live");
+
+    restartControllers(true);
+    assertThat(getProblems()).singleElement().asString().contains("OUTDATED_RULES");
+    waitFor(payments.send(List.of(50L, 1L)));
+    simulation.runFor(Duration.ofSeconds(2));
+    waitFor(live.send(List.of(40L, 1L, 400L)));
+    List.of(payments, live, openProducer("history")).forEach(each -> waitFor(each.sealAll()));
+
+    assertThat(readTotals()).isEmpty();
+    acceptPresentRules();
+    assertThat(readTotals()).containsExactly(400L);
+  }
+
+  @Test
+  void restartOfTheControllersAloneReleasesTheHeldEvents() {
+    deployLatestJoinWithState();
+    restartNodes();
+    waitFor(openProducer("payments").send(List.of(50L, 1L)));
+    assertThat(readTotals()).isEmpty();
+
+    restartControllers(false);
+
+    assertThat(readTotals()).containsExactly(300L);
   }
 
   @Test
@@ -289,6 +343,34 @@ class RuleUpgradeTest {
         .asString()
         .contains("-0.0", "--accept result", "admit no producer");
     assertThatThrownBy(() -> openProducer("readings")).hasMessageContaining("OPEN_FAILED");
+  }
+
+  private void acceptPresentRules() {
+    waitFor(
+        new ReplacementClient(client)
+            .replace(
+                checkChange(Bundles.create(LATEST_JOIN, Map.of())),
+                ReplacementClient.DEFAULT_TIMEOUT));
+  }
+
+  private ReplacementClient.Change checkChange(Bundle bundle) {
+    var status = waitFor(new ReplacementClient(client).getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            waitFor(admin.downloadBundle(status.deployment())),
+            bundle,
+            new CheckedChange.Overrides(Set.of("result"), Set.of()));
+    assertThat(checked.refusals()).isEmpty();
+    return checked.change();
+  }
+
+  private void restartControllers(boolean isAutomatic) {
+    cluster.setAutomaticRuleUpgrade(isAutomatic);
+    simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(NodeRole.CONTROLLER))
+        .forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(15));
   }
 
   private void deployLatestJoinWithState() {
@@ -319,10 +401,13 @@ class RuleUpgradeTest {
   }
 
   private void deployBundle(String text, RuleVersion rules) {
-    Bundle bundle =
-        Bundles.create(
-            new PipelineFiles("pipeline.yaml", text, Map.of(), rules), List.of(), Map.of());
+    Bundle bundle = createBundle(text, rules);
     waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+  }
+
+  private static Bundle createBundle(String text, RuleVersion rules) {
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", text, Map.of(), rules), List.of(), Map.of());
   }
 
   /** The seal of {@code fees} closes the day, but not its last five seconds. */

@@ -2,6 +2,7 @@ package io.sealflow.controller.replacement;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.replacement.UpgradePlanner.Outcome;
 import io.sealflow.controller.seal.ProducerMembership;
 import io.sealflow.controller.store.Transaction;
@@ -48,9 +49,13 @@ public final class RuleUpgrader {
   private final ClusterMetadata metadata;
   private final ReplacementService service;
   private final UpgradePlanner planner;
+  private final SourceHolder holder;
 
   /** The version to replace. */
   private final int version;
+
+  /** The id of a running replacement whose version may be outdated too, or null. */
+  private final @Nullable Long outdatedReplacementId;
 
   private final long startNanos;
 
@@ -65,12 +70,24 @@ public final class RuleUpgrader {
   private long retryNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-  private RuleUpgrader(LeaderContext context, ReplacementService service, UpgradePlanner planner) {
+  private RuleUpgrader(
+      LeaderContext context,
+      ReplacementService service,
+      UpgradePlanner planner,
+      LogCloser logCloser) {
     this.context = context;
     this.service = service;
     this.planner = planner;
     metadata = context.getMetadata();
     version = metadata.getVersions().getActive().number();
+    holder = new SourceHolder(context, logCloser);
+    Replacement latest = metadata.getReplacement();
+    outdatedReplacementId =
+        latest != null
+                && !latest.phase().isFinished()
+                && planner.mayNeedUpgrade(() -> metadata.decodeBundle(latest.deployment()))
+            ? latest.id()
+            : null;
     startNanos = context.getLoop().getMonotonicNanos();
     retryNanos = startNanos;
     emptySources = findEmptySources();
@@ -86,10 +103,12 @@ public final class RuleUpgrader {
     if (context.getMetadata().getDeployment() == null) {
       return;
     }
-    RuleUpgrader upgrader = new RuleUpgrader(context, service, planner);
+    RuleUpgrader upgrader = new RuleUpgrader(context, service, planner, membership.getLogCloser());
     if (upgrader.planning.isDone()
         && upgrader.planning.join() instanceof Outcome.Unneeded
-        && upgrader.getHeldSources().isEmpty()) {
+        && upgrader.outdatedReplacementId == null
+        && upgrader.holder.getHeldSources().isEmpty()) {
+      membership.setAdmissionDelay(_ -> false);
       return;
     }
     context.getProblems().addFinder(Problem.Kind.RULE_UPGRADE, upgrader::describeProgress);
@@ -102,7 +121,7 @@ public final class RuleUpgrader {
   private CompletableFuture<Outcome> startPlanning() {
     Deployment deployment = Objects.requireNonNull(metadata.getDeployment());
     List<String> sources =
-        metadata.getVersions().getActive().sources().stream().map(this::getSourceName).toList();
+        metadata.getVersions().getActive().sources().stream().map(holder::getSourceName).toList();
     return planner
         .planUpgrade(service.createStatus(), emptySources, () -> metadata.decodeBundle(deployment))
         .exceptionally(
@@ -157,7 +176,9 @@ public final class RuleUpgrader {
     }
     outcome = planning.join();
     if (!areHoldsStored()) {
-      storeHolds(outcome.affectedSources());
+      holder.storeHolds(outcome.affectedSources());
+    } else if (holder.hasEarlierWriters()) {
+      holder.fenceEarlierWriters();
     } else if (outcome instanceof Outcome.Refused refused) {
       failure = refused.reason();
     } else if (outcome instanceof Outcome.Planned planned) {
@@ -165,37 +186,15 @@ public final class RuleUpgrader {
     }
   }
 
-  private void storeHolds(List<String> names) {
-    List<HeldSources.Hold> holds =
-        metadata.getVersions().getActive().sources().stream()
-            .filter(source -> names.contains(getSourceName(source)))
-            .map(
-                source ->
-                    Objects.requireNonNullElseGet(
-                        HeldSources.findHold(metadata, source),
-                        () -> HeldSources.Hold.createNow(metadata, source)))
-            .toList();
-    Transaction transaction = context.getStore().beginTransaction();
-    context.getStore().commit(transaction.put(new HeldSources(version, holds)), _ -> {});
-  }
-
-  private String getSourceName(int source) {
-    return metadata.getVersions().topology().sources().get(source).name();
-  }
-
-  private List<String> getHeldSources() {
-    return HeldSources.getHolds(metadata).stream()
-        .map(hold -> getSourceName(hold.source()))
-        .toList();
-  }
-
   private boolean areHoldsStored() {
     return outcome == null
-        || Set.copyOf(outcome.affectedSources()).equals(Set.copyOf(getHeldSources()));
+        || Set.copyOf(outcome.affectedSources()).equals(Set.copyOf(holder.getHeldSources()));
   }
 
   private boolean mustPrecedeEvents(Source source) {
-    if (!isVersionActive()) {
+    if (precedesOutdatedVersion()) {
+      return true;
+    } else if (!isVersionActive()) {
       return false;
     }
     boolean isEmpty = outcome instanceof Outcome.Planned && emptySources.contains(source.name());
@@ -206,7 +205,18 @@ public final class RuleUpgrader {
         || (isEmpty && (isFirstAttempt || isStarting || isRunning))
         || (mayHaveNegativeZeroKeys(source)
             && (isFirstAttempt || outcome instanceof Outcome.Refused))
-        || (outcome == null && (isFirstAttempt || getHeldSources().isEmpty()));
+        || (outcome == null && (isFirstAttempt || holder.getHeldSources().isEmpty()));
+  }
+
+  /**
+   * Holds end with their version, and those of the next one are known only once it is active. So no
+   * producer is admitted until that replacement is cancelled, or the next upgrader has taken over.
+   */
+  private boolean precedesOutdatedVersion() {
+    Replacement latest = metadata.getReplacement();
+    return latest != null
+        && Objects.equals(outdatedReplacementId, latest.id())
+        && latest.phase() != Replacement.Phase.CANCELLED;
   }
 
   /** Clients send -0.0 as 0.0, which continues the state of that key only after the switch. */
@@ -323,7 +333,7 @@ public final class RuleUpgrader {
     return isVersionActive() && failure != null
         ? Stream.of(
             "The pipeline runs by the rules of an earlier release, which can give it wrong results; see the changelog. New events of the sources "
-                + getHeldSources()
+                + holder.getHeldSources()
                 + " are saved, but not processed until you deploy it again with --replace, or accept those rules with the setting 'rule_upgrade: manual'."
                 + (outcome instanceof Outcome.Refused && outcome.hasNegativeZeroKeys()
                     ? " Its sources with a float64 field admit no producer meanwhile."

@@ -51,4 +51,9 @@ public interface UpgradePlanner {
    */
   CompletableFuture<Outcome> planUpgrade(
       VersionStatus status, Set<String> emptySources, Supplier<Bundle> activeBundle);
+
+  /** Returns whether {@link #planUpgrade} may find corrections once {@code bundle} is active. */
+  default boolean mayNeedUpgrade(Supplier<Bundle> bundle) {
+    return false;
+  }
 }

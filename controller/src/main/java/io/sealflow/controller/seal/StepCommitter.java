@@ -158,7 +158,6 @@ public final class StepCommitter {
     List<SealStep.SourceAdvance> advances = new ArrayList<>();
     List<SourceProgress> sources = new ArrayList<>(progress.getSources());
     Collections.rotate(sources, -firstSourceIndex);
-    sources.removeIf(this::isHeld);
     long stepBytes = 0;
     for (SourceProgress source : sources) {
       if (stepBytes >= MAX_STEP_BYTES) {
@@ -168,7 +167,11 @@ public final class StepCommitter {
         break;
       }
 
-      SealMap closable = source.getClosableRegion(wallClockMillis);
+      // A held source closes nothing more, but a major step still repeats its minor ones.
+      SealMap closable =
+          isHeld(source)
+              ? context.getMetadata().getClosure(source.getIndex()).region()
+              : source.getClosableRegion(wallClockMillis);
       if (isMinor && !schedule.isMinorAdvance(source, closable)) {
         continue;
       }

@@ -28,14 +28,19 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
   public CompletableFuture<Outcome> planUpgrade(
       VersionStatus status, Set<String> emptySources, Supplier<Bundle> activeBundle) {
     Bundle active = activeBundle.get();
-    // Every new leader comes here, and loading a JSON parser would delay its first step.
-    String plan = active.plan();
-    return plan != null && plan.contains("\"rules\":\"" + RuleVersion.CURRENT + "\"")
+    return !mayNeedUpgrade(() -> active)
         ? CompletableFuture.completedFuture(new Outcome.Unneeded())
         : CompletableFuture.supplyAsync(
             () ->
                 compareRules(status, emptySources, CheckedChange.getRunningBundle(status, active)),
             executor);
+  }
+
+  @Override
+  public boolean mayNeedUpgrade(Supplier<Bundle> bundle) {
+    // Every new leader comes here, and loading a JSON parser would delay its first step.
+    String plan = bundle.get().plan();
+    return plan == null || !plan.contains("\"rules\":\"" + RuleVersion.CURRENT + "\"");
   }
 
   private static Outcome compareRules(

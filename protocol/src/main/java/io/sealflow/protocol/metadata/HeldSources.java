@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ public record HeldSources(int pipelineVersion, List<Hold> holds) implements Meta
       long[] epochs = new long[metadata.getProducerSet(source).producerCount()];
       Arrays.setAll(epochs, index -> metadata.getWrittenLog(group.getLog(index)).epoch());
       return new Hold(source, epochs);
+    }
+
+    /** Returns the logs that existed when the hold began. */
+    public List<LogId> getLogs() {
+      LogGroup group = new LogGroup(LogGroup.Kind.SOURCE, source);
+      return IntStream.range(0, lastEpochs.length).mapToObj(group::getLog).toList();
     }
   }
 
