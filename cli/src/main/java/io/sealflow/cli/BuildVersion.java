@@ -1,5 +1,6 @@
 package io.sealflow.cli;
 
+import io.sealflow.protocol.wire.Release;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,8 +14,6 @@ import picocli.CommandLine.IVersionProvider;
 
 /** The text of {@code --version}. Two builds have the same id if they have the same classes. */
 final class BuildVersion implements IVersionProvider {
-  private static final String RELEASE = "0.1.0";
-
   @Override
   public String[] getVersion() throws IOException {
     List<File> jars =
@@ -22,7 +21,7 @@ final class BuildVersion implements IVersionProvider {
             .map(File::new)
             .filter(file -> file.getName().matches("sealflow-.*\\.jar"))
             .toList();
-    return new String[] {"sealflow " + RELEASE + " (build " + computeBuildId(jars) + ")"};
+    return new String[] {"sealflow " + Release.VERSION + " (build " + computeBuildId(jars) + ")"};
   }
 
   /** Leaves out the order and times of entries, and the metadata that the build tool adds. */

@@ -2,6 +2,7 @@ package io.sealflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.wire.Release;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,6 +19,18 @@ class BuildVersionTest {
   @Test
   void idDependsOnTheClassesAndNotOnTheBuildTime() throws IOException {
     assertThat(computeId(1, 0)).isEqualTo(computeId(1, 86_400_000)).isNotEqualTo(computeId(2, 0));
+  }
+
+  @Test
+  void artifactsHaveTheVersionThatTheCommandPrints() throws IOException {
+    assertThat(new BuildVersion().getVersion()[0]).startsWith("sealflow " + Release.VERSION + " ");
+    for (String file : List.of("../pom.xml", "../examples/custom-component/pom.xml")) {
+      assertThat(Path.of(file)).content().contains("<version>" + Release.VERSION + "</version>");
+    }
+    assertThat(Path.of("../python/pyproject.toml"))
+        .content()
+        .contains("version = \"" + Release.VERSION + "\"");
+    assertThat(Path.of("../CHANGELOG.md")).content().contains(" " + Release.VERSION);
   }
 
   private String computeId(int classContent, long buildMillis) throws IOException {
