@@ -1,0 +1,211 @@
+package io.sealflow.protocol.archive;
+
+import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.protocol.env.ObjectStore;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.MetadataSnapshot;
+import io.sealflow.protocol.metadata.SnapshotParts;
+import io.sealflow.protocol.wire.RecordCodec;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads and writes the objects of an archive, whose names {@link ArchiveKeys} defines. A future
+ * fails with an {@link ObjectStoreException} or an {@link ArchiveException} that names the object.
+ *
+ * <pre>object: version(1) payload checksum(4), which also covers the key</pre>
+ */
+public final class Archive {
+  public static final int FORMAT_VERSION = 1;
+
+  /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of the records of version 1. */
+  private static final int REVISION = 4;
+
+  private final ObjectStore store;
+
+  public Archive(ObjectStore store) {
+    this.store = store;
+  }
+
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  /** Returns the URL of the object {@code key}, for messages. */
+  public String getUrl(String key) {
+    return store.getUrl() + "/" + key;
+  }
+
+  /** Lists the keys of the restore points, the latest first. */
+  public CompletableFuture<List<String>> listRestorePoints() {
+    return store
+        .list(ArchiveKeys.RESTORE_POINTS)
+        .thenApply(
+            objects ->
+                objects.stream()
+                    .map(ObjectStore.ObjectInfo::key)
+                    .filter(key -> UploadId.parseKey(key) != null)
+                    .sorted(Comparator.reverseOrder())
+                    .toList());
+  }
+
+  /** Reads the latest restore point. A running cluster may delete it within a few seconds. */
+  public CompletableFuture<RestorePoint> readLatestRestorePoint() {
+    return listRestorePoints()
+        .thenCompose(
+            keys -> {
+              if (keys.isEmpty()) {
+                throw new ArchiveException(
+                    "the archive " + store.getUrl() + " has no restore point");
+              }
+              return readRecord(keys.get(0), RestorePoint.class);
+            });
+  }
+
+  /** Reads the metadata of {@code point}, with its bundles. */
+  public CompletableFuture<ClusterMetadata> readMetadata(RestorePoint point) {
+    return readSnapshot(point.metadata())
+        .thenCombine(
+            readSnapshot(point.bundles()),
+            (main, bundles) -> {
+              ClusterMetadata metadata = new ClusterMetadata();
+              metadata.installSnapshot(SnapshotParts.joinParts(List.of(main, bundles)));
+              return metadata;
+            });
+  }
+
+  public CompletableFuture<List<EntryObject.Entry>> readEntries(EntryObject object) {
+    return readPayload(object.key()).thenApply(object::decodeEntries);
+  }
+
+  public <T> CompletableFuture<T> readRecord(String key, Class<T> type) {
+    return readPayload(key).thenApply(payload -> RecordCodec.of(type).decode(payload));
+  }
+
+  public <T> CompletableFuture<Void> writeRecord(String key, Class<T> type, T value) {
+    return store.put(key, encodeRecord(key, type, value));
+  }
+
+  /** Writes a record unless {@code key} exists; returns whether the object holds {@code value}. */
+  public <T> CompletableFuture<Boolean> createRecord(String key, Class<T> type, T value) {
+    return store.create(key, encodeRecord(key, type, value));
+  }
+
+  /** Reads one part of {@code blob}. */
+  public CompletableFuture<ByteBuffer> readPart(Blob blob, int index) {
+    String key = blob.getPartKey(index);
+    return store.get(key).thenApply(object -> verifyObject(key, object));
+  }
+
+  /** Empties {@code buffer} and starts an object in it, whose payload the caller appends. */
+  public static WireWriter beginObject(WireWriter buffer) {
+    buffer.reset();
+    buffer.writeByte(FORMAT_VERSION);
+    return buffer;
+  }
+
+  /** Writes a result of {@link #beginObject}, which must not change until the future is done. */
+  public CompletableFuture<Void> writeObject(String key, WireWriter object) {
+    return store.put(key, endObject(key, object));
+  }
+
+  /** Returns the contents of a blob that holds {@code snapshot}. */
+  public static byte[] encodeSnapshot(MetadataSnapshot snapshot) {
+    SnapshotParts parts = new SnapshotParts(snapshot);
+    WireWriter output = new WireWriter();
+    SnapshotParts.Part part;
+    do {
+      part = parts.encodePart(output.size());
+      output.writeRaw(part.bytes(), 0, part.bytes().length);
+    } while (!part.isLast());
+    return output.toByteArray();
+  }
+
+  /** Writes {@code contents}, one part at a time. */
+  public CompletableFuture<Blob> writeBlob(String keyPrefix, byte[] contents) {
+    Blob blob = new Blob(keyPrefix, contents.length);
+    CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+    for (int next = 0; next < blob.getPartCount(); next++) {
+      int index = next;
+      written =
+          written.thenCompose(
+              done -> {
+                WireWriter part = beginObject(new WireWriter(blob.getPartBytes(index) + Long.SIZE));
+                part.writeRaw(contents, index * Blob.PART_BYTES, blob.getPartBytes(index));
+                return writeObject(blob.getPartKey(index), part);
+              });
+    }
+    return written.thenApply(done -> blob);
+  }
+
+  private CompletableFuture<MetadataSnapshot> readSnapshot(Blob blob) {
+    CompletableFuture<ByteBuffer> contents =
+        CompletableFuture.completedFuture(ByteBuffer.allocate(Math.toIntExact(blob.sizeBytes())));
+    for (int next = 0; next < blob.getPartCount(); next++) {
+      int index = next;
+      contents = contents.thenCompose(buffer -> readPart(blob, index).thenApply(buffer::put));
+    }
+    return contents.thenApply(
+        buffer -> {
+          WireReader reader = createReader(buffer.flip());
+          List<MetadataSnapshot> parts = new ArrayList<>();
+          while (reader.hasRemaining()) {
+            parts.add(RecordCodec.of(MetadataSnapshot.class).decode(reader));
+          }
+          return SnapshotParts.joinParts(parts);
+        });
+  }
+
+  private CompletableFuture<WireReader> readPayload(String key) {
+    return store.get(key).thenApply(object -> createReader(verifyObject(key, object)));
+  }
+
+  private static WireReader createReader(ByteBuffer payload) {
+    WireReader reader =
+        new WireReader(
+            payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
+    reader.setRevision(REVISION);
+    return reader;
+  }
+
+  /** Returns the payload of {@code object}. */
+  private ByteBuffer verifyObject(String key, ByteBuffer object) {
+    int length = object.remaining() - Integer.BYTES;
+    ByteBuffer bytes = object.slice();
+    if (length < 1 || bytes.getInt(length) != computeChecksum(key, bytes.slice(0, length))) {
+      throw new ArchiveException("the object " + getUrl(key) + " is corrupt");
+    }
+    if (bytes.get(0) != FORMAT_VERSION) {
+      throw new WireFormatException(
+          "the object %s has format version %d, but this release reads only version %d"
+              .formatted(getUrl(key), bytes.get(0), FORMAT_VERSION));
+    }
+    return bytes.slice(1, length - 1);
+  }
+
+  private static <T> ByteBuffer encodeRecord(String key, Class<T> type, T value) {
+    WireWriter object = beginObject(new WireWriter());
+    RecordCodec.of(type).encode(value, object);
+    return endObject(key, object);
+  }
+
+  private static ByteBuffer endObject(String key, WireWriter object) {
+    int length = object.reserve(Integer.BYTES);
+    ByteBuffer bytes = ByteBuffer.wrap(object.getBuffer(), 0, object.size());
+    return bytes.putInt(length, computeChecksum(key, bytes.slice(0, length)));
+  }
+
+  private static int computeChecksum(String key, ByteBuffer contents) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key.getBytes(StandardCharsets.UTF_8));
+    checksum.update(contents);
+    return (int) checksum.getValue();
+  }
+}
