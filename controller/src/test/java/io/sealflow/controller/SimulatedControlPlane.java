@@ -196,7 +196,8 @@ final class SimulatedControlPlane {
             groups,
             0,
             List.of(),
-            Map.of());
+            Map.of(),
+            0);
     deploy(
         new Topology(
             base.name(),

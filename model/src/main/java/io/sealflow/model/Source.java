@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param uniqueFields the sent fields in which no two events are declared to agree
  * @param seal null if the source is never sealed
  * @param maxSealLead null for the default
+ * @param retention how long the archive keeps the events for backtests; null if it is not declared
  */
 public record Source(
     String name,
@@ -36,7 +37,8 @@ public record Source(
     List<String> uniqueFields,
     @Nullable Seal seal,
     Producers producers,
-    @Nullable Duration maxSealLead) {
+    @Nullable Duration maxSealLead,
+    @Nullable Duration retention) {
 
   /**
    * Follows copies, windows and shifts among {@code derived} from {@code field} to the underlying

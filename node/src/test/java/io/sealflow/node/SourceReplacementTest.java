@@ -79,6 +79,30 @@ class SourceReplacementTest {
   }
 
   @Test
+  void retentionOfASourceChangesWithoutANewVersion() {
+    String retained = EVENTS.replace("producers", "retention: 30d, producers");
+    deployPipeline(retained, "events");
+    assertVersionAndRetention(1, Duration.ofDays(30));
+
+    waitFor(startReplacement(EVENTS, "events"));
+    assertVersionAndRetention(1, Duration.ZERO);
+    assertThat(checkChange(EVENTS, "events").isIdentical()).isTrue();
+
+    waitFor(startReplacement(retained.replace("30d", "2h"), "events"));
+    assertVersionAndRetention(1, Duration.ofHours(2));
+
+    waitFor(startReplacement(retained.replace("30d", "5d, max_seal_lead: 1h"), "events"));
+    assertVersionAndRetention(2, Duration.ofDays(5));
+  }
+
+  private void assertVersionAndRetention(int versionNumber, Duration retention) {
+    var versions = waitFor(replacements.getStatus()).getVersions();
+    assertThat(versions.getActive().number()).isEqualTo(versionNumber);
+    assertThat(versions.topology().sources().getFirst().retentionMillis())
+        .isEqualTo(retention.toMillis());
+  }
+
+  @Test
   void activationThatExceedsAMetadataChangeIsCancelled() {
     deployPipeline(EVENTS, "events");
     String sources =
@@ -188,14 +212,15 @@ class SourceReplacementTest {
     waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));
   }
 
-  private CompletableFuture<?> startReplacement(String sources, String sinks) {
+  private CheckedChange checkChange(String sources, String sinks) {
     var status = waitFor(replacements.getStatus());
     Bundle active = waitFor(client.getAdminClient().downloadBundle(status.deployment()));
-    return replacements.replace(
-        CheckedChange.check(
-                status, active, createBundle(sources, sinks), CheckedChange.Overrides.NONE)
-            .change(),
-        Duration.ofSeconds(20));
+    return CheckedChange.check(
+        status, active, createBundle(sources, sinks), CheckedChange.Overrides.NONE);
+  }
+
+  private CompletableFuture<?> startReplacement(String sources, String sinks) {
+    return replacements.replace(checkChange(sources, sinks).change(), Duration.ofSeconds(20));
   }
 
   private static Bundle createBundle(String sources, String sinks) {

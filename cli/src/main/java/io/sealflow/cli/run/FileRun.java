@@ -141,7 +141,8 @@ public final class FileRun implements AutoCloseable {
               List.of(),
               0,
               source.zones(),
-              source.fieldPaths()));
+              source.fieldPaths(),
+              0));
     }
     List<Sink> sinks =
         topology.sinks().stream().map(sink -> sink.withRetention(Sink.UNTIL_CONSUMED)).toList();

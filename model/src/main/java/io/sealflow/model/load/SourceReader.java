@@ -25,7 +25,8 @@ final class SourceReader {
           "producers",
           "session_timeout",
           "seal_period",
-          "max_seal_lead");
+          "max_seal_lead",
+          "retention");
 
   /** Excludes the root and the array indexes of JSONPath, which would be read as keys. */
   private static final Pattern PATH =
@@ -85,7 +86,13 @@ final class SourceReader {
             .toList(),
         seal,
         new ProducersReader(errors, seal != null && seal.time() == null).readProducers(section),
-        readMaxSealLead());
+        readMaxSealLead(),
+        readRetention());
+  }
+
+  private @Nullable Duration readRetention() {
+    Node node = section.find("retention");
+    return node == null ? null : errors.tryGet(() -> ValueReader.readDuration(node, "retention"));
   }
 
   /** No field's value can be that of another field, or lie within it. */

@@ -107,9 +107,7 @@ public record CheckedChange(
             changesOnlyShards ? ShardChanges.selectShardOptions(bundle.options()) : null,
             JarCompatibility.findIncompatibilities(running, report, status.hasCorrectedShards())),
         changesOnlyRetention ? List.of() : refusals,
-        changesOnlyRetention
-            ? "Only the retention of sinks changes. No output pauses.\n"
-            : description,
+        changesOnlyRetention ? "Only retentions change. No output pauses.\n" : description,
         isIdentical);
   }
 

@@ -28,7 +28,7 @@ record PlanComparison(
     // The stored file lacks the retentions that have been set without a barrier.
     Bundle compared =
         RetentionChanges.areEqualApartFromRetention(running, requested)
-                && RetentionChanges.declareOtherSinks(running, requested)
+                && RetentionChanges.declareOtherRetentions(running, requested)
             ? planSuccessor.apply(Bundles.planBundle(running, RuleVersion.CURRENT))
             : successor;
     return !status.hasCorrectedShards()

@@ -1,15 +1,18 @@
 package io.sealflow.planner.change;
 
 import io.sealflow.model.Sink;
+import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.topology.Bundle;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Recognizes an edit of the retention of sinks, which no shard needs to know. */
+/** Recognizes an edit of the retention of sources and sinks, which no shard needs to know. */
 public final class RetentionChanges {
   private RetentionChanges() {}
 
@@ -24,9 +27,16 @@ public final class RetentionChanges {
             .allMatch(name -> Arrays.equals(first.tables().get(name), second.tables().get(name)));
   }
 
-  /** Returns whether the pipeline files of two bundles differ in {@code sinks}. */
-  public static boolean declareOtherSinks(Bundle first, Bundle second) {
-    return !getDeclaredSinks(first).equals(getDeclaredSinks(second));
+  /** Returns whether the pipeline files of two bundles differ in sinks or in a retention. */
+  public static boolean declareOtherRetentions(Bundle first, Bundle second) {
+    return !getDeclaredSinks(first).equals(getDeclaredSinks(second))
+        || !getSourceRetentions(first).equals(getSourceRetentions(second));
+  }
+
+  private static List<Optional<Duration>> getSourceRetentions(Bundle bundle) {
+    return StoredPlans.read(bundle).graph().getPipeline().sources().stream()
+        .map(source -> Optional.ofNullable(source.retention()))
+        .toList();
   }
 
   private static List<Sink> getDeclaredSinks(Bundle bundle) {
@@ -45,6 +55,10 @@ public final class RetentionChanges {
   }
 
   private static Object describeDefinitions(Bundle bundle) {
-    return StoredPlans.parseDocument(bundle).withValue(List.of("sinks"), null).describeContents();
+    PipelineDocument document = StoredPlans.parseDocument(bundle).withValue(List.of("sinks"), null);
+    for (String source : document.getKeys("sources")) {
+      document = document.withValue(List.of("sources", source, "retention"), null);
+    }
+    return document.describeContents();
   }
 }

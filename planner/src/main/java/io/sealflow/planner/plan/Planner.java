@@ -191,7 +191,8 @@ public final class Planner {
         producers.groups().stream().map(Planner::createGroup).toList(),
         toMillis(producers.sealPeriod()),
         pipeline.zones(),
-        source.fieldPaths());
+        source.fieldPaths(),
+        source.retention() == null ? 0 : source.retention().toMillis());
   }
 
   private static ProducerGroup createGroup(Producers.Group group) {

@@ -55,8 +55,8 @@ public final class ReplacementMessages implements MessageCatalog {
   }
 
   /**
-   * Gives the sinks of the active version the retentions of {@code planned}, without a barrier.
-   * Fails with CONFLICT as {@link StartReplacement} does.
+   * Gives the active version the retentions of {@code planned}, without a barrier. Fails with
+   * CONFLICT as {@link StartReplacement} does.
    */
   @MessageType(id = 294, senders = Role.ADMIN)
   public record SetRetentions(int activeVersion, Topology planned) implements ControlRequest<Done> {

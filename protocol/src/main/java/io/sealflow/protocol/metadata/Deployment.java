@@ -5,6 +5,7 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Output;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.SinceRevision;
@@ -57,7 +58,9 @@ public record Deployment(
         storedTopology.sinks());
   }
 
-  /** Returns this deployment with the retention of each sink that {@code other} has too. */
+  /**
+   * Returns this deployment with the retention of each source and sink that {@code other} has too.
+   */
   public Deployment withRetentionsOf(Topology other) {
     Map<String, Long> retentions =
         other.sinks().stream().collect(Collectors.toMap(Sink::name, Sink::retentionMillis));
@@ -68,10 +71,19 @@ public record Deployment(
                     sink.withRetention(
                         retentions.getOrDefault(sink.name(), sink.retentionMillis())))
             .toList();
+    Map<String, Long> sourceRetentions =
+        other.sources().stream().collect(Collectors.toMap(Source::name, Source::retentionMillis));
+    List<Source> sources =
+        storedTopology.sources().stream()
+            .map(
+                source ->
+                    source.withRetention(
+                        sourceRetentions.getOrDefault(source.name(), source.retentionMillis())))
+            .toList();
     Topology topology =
         new Topology(
             storedTopology.name(),
-            storedTopology.sources(),
+            sources,
             storedTopology.stages(),
             storedTopology.feeds(),
             storedTopology.outputs(),

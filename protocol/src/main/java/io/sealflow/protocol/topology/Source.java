@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param sealPeriodMillis of leases and of groups without their own, or 0 if it is not declared
  * @param zones the rules by which senders parse local times of the zones that the pipeline names
  * @param fieldPaths by field name, the {@code path} of the fields that declare one
+ * @param retentionMillis how long the archive keeps events for backtests; 0 keeps only those that a
+ *     restore needs
  */
 public record Source(
     String name,
@@ -43,7 +45,8 @@ public record Source(
     @SinceRevision(4) List<ProducerGroup> namedGroups,
     @SinceRevision(4) long sealPeriodMillis,
     @SinceRevision(4) List<StoredZone> zones,
-    @SinceRevision(4) Map<String, String> fieldPaths) {
+    @SinceRevision(4) Map<String, String> fieldPaths,
+    @SinceRevision(4) long retentionMillis) {
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(
       Schema schema,
@@ -98,7 +101,8 @@ public record Source(
         List.of(),
         0,
         List.of(),
-        Map.of());
+        Map.of(),
+        0);
   }
 
   /**
@@ -106,6 +110,15 @@ public record Source(
    * so any of the source's {@code replacementCount} replacements so far stems from b34eadf1.
    */
   public Source resolveInputHistory(int replacementCount) {
+    return copySource(
+        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0), retentionMillis);
+  }
+
+  public Source withRetention(long newRetentionMillis) {
+    return copySource(hasUnrecordedInputs, newRetentionMillis);
+  }
+
+  private Source copySource(@Nullable Boolean newHasUnrecordedInputs, long newRetentionMillis) {
     return new Source(
         name,
         schema,
@@ -115,11 +128,12 @@ public record Source(
         timestampFormats,
         maxSealLeadMillis,
         earlierInputs,
-        Objects.requireNonNullElse(hasUnrecordedInputs, replacementCount > 0),
+        newHasUnrecordedInputs,
         namedGroups,
         sealPeriodMillis,
         zones,
-        fieldPaths);
+        fieldPaths,
+        newRetentionMillis);
   }
 
   /** Returns the named groups or, without them, the initial producers as one group. */

@@ -61,7 +61,8 @@ public final class SourceEvolution {
         stored.namedGroups().isEmpty() ? declared.namedGroups() : declared.listProducerGroups(),
         declared.sealPeriodMillis(),
         declared.zones(),
-        declared.fieldPaths());
+        declared.fieldPaths(),
+        declared.retentionMillis());
   }
 
   /**
