@@ -6,6 +6,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.SubscriptionRequests;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
@@ -39,7 +40,10 @@ public final class TimelineService {
   private void startTimeline() {
     int number = HistoryPosition.getLatest(metadata).timeline().number() + 1;
     Transaction transaction = context.getStore().beginTransaction();
-    transaction.put(new Timeline(number, context.getLoop().getRandom().nextLong()));
+    transaction.put(
+        new Timeline(
+            number,
+            ArchiveRestore.createTimelineId(metadata, context.getLoop().getRandom().nextLong())));
     if (number > MAX_TIMELINE_COUNT) {
       transaction.delete(Timeline.getKey(number - MAX_TIMELINE_COUNT));
     }

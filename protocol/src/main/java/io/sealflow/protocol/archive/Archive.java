@@ -26,7 +26,7 @@ public final class Archive {
   public static final int FORMAT_VERSION = 1;
 
   /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of the records of version 1. */
-  private static final int REVISION = 4;
+  public static final int REVISION = 4;
 
   private final ObjectStore store;
 

@@ -1,13 +1,14 @@
 package io.sealflow.protocol.archive;
 
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.id.LogPosition;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The checkpoint of one replica of a shard.
  *
- * @param manifest the contents of its manifest file
+ * @param manifest the encoded manifest, whose records have {@code manifestRevision}
  * @param position where a replica resumes from it
  * @param decisionCount the number of the shard's poison decisions that it reflects
  */
@@ -16,8 +17,10 @@ public record ArchivedCheckpoint(
     int shard,
     int nodeId,
     byte[] manifest,
+    int manifestRevision,
     List<File> files,
     ShardStatus.Checkpoint position,
+    List<LogPosition> outputEnds,
     int decisionCount) {
 
   /** A file of the checkpoint, with its CRC-32C. */

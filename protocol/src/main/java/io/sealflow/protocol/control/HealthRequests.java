@@ -46,6 +46,7 @@ public final class HealthRequests implements MessageCatalog {
       RULE_UPGRADE,
       LAG,
       DEAD_LETTERS,
+      ARCHIVE,
       NODE_DOWN
     }
   }

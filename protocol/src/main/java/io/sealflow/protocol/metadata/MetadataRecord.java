@@ -38,6 +38,10 @@ public sealed interface MetadataRecord
         ShardGeneration,
         StageHandover,
         ShardOptions,
-        Resharding {
+        Resharding,
+        ArchiveRestore,
+        PendingDownloads,
+        PendingResend,
+        SnapshotChunk {
   RecordKey getKey();
 }

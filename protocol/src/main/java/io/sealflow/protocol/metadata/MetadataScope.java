@@ -38,6 +38,7 @@ public enum MetadataScope {
           TIMELINE,
           PIPELINE_VERSION,
           SHARD_GENERATION,
+          ARCHIVE_RESTORE,
           ENDED_TOPOLOGY ->
           this != WRITER;
       case BUNDLE_CHUNK,
@@ -62,6 +63,9 @@ public enum MetadataScope {
           STAGE_HANDOVER,
           SHARD_OPTIONS,
           RESHARDING,
+          PENDING_DOWNLOADS,
+          PENDING_RESEND,
+          SNAPSHOT_CHUNK,
           HANDOVER ->
           this == NODE;
     };

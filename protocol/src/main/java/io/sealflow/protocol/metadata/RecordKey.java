@@ -42,7 +42,11 @@ public record RecordKey(Kind kind, int first, int second, String name)
     SHARD_GENERATION,
     STAGE_HANDOVER,
     SHARD_OPTIONS,
-    RESHARDING
+    RESHARDING,
+    ARCHIVE_RESTORE,
+    PENDING_DOWNLOADS,
+    PENDING_RESEND,
+    SNAPSHOT_CHUNK
   }
 
   private static final Comparator<RecordKey> ORDER =

@@ -10,7 +10,10 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
 public @interface MessageType {
-  /** Unique id: 100-199 logs, 200-299 control, 300-399 feeds and sinks, 400-499 workers. */
+  /**
+   * Unique id: 100-199 logs, 200-299 control, 300-399 feeds and sinks, 400-499 workers, 560-579 the
+   * archive.
+   */
   int id();
 
   /** The sender must have one of these roles; the transport enforces it. */
