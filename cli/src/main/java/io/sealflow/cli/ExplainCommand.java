@@ -157,18 +157,20 @@ final class ExplainCommand implements Callable<Integer> {
         ProducerTable.formatSealedTime(explanation.closedBefore()),
         required == SealMap.OPEN + 1 ? "a first mark" : ProducerTable.formatSealedTime(required));
     if (explanation.closed()) {
-      printAgreement(output, explanation.agreement());
+      printAgreement(output, explanation);
     } else {
       printAwaitedProducers(output, explanation, required);
     }
   }
 
-  private static void printAgreement(
-      PrintWriter output, SealExplanation.@Nullable Agreement agreement) {
+  private static void printAgreement(PrintWriter output, SealExplanation explanation) {
+    SealExplanation.Agreement agreement = explanation.agreement();
     if (agreement == null) {
       output.println("It closed before the retained history of the producer set.");
     } else if (agreement.producers().isEmpty()) {
-      output.println("An operator sealed it while the source had no producer.");
+      output.printf(
+          "%s sealed it while the source had no producer.%n",
+          explanation.isSelfSealing() ? "The clock" : "An operator");
     } else {
       output.printf(
           "Agreed producer set (version %d, %d producers): %s%n",
@@ -187,7 +189,10 @@ final class ExplainCommand implements Callable<Integer> {
             .sorted(Comparator.comparingLong(ProducerStatus::sealedBefore))
             .toList();
     List<ProducerStatus> expired = explanation.getProducers(ProducerRecord.State.EXPIRED);
-    if (members.isEmpty()) {
+    if (explanation.isSelfSealing()
+        && (awaited.isEmpty() || required > System.currentTimeMillis())) {
+      output.println("The source seals itself, and closes it when the clock has passed that time.");
+    } else if (members.isEmpty()) {
       output.println("The source has no producer. Start one, or close it with 'sealflow seal'.");
     } else if (!awaited.isEmpty()) {
       output.printf("Waiting for %d of %d producers:%n", awaited.size(), members.size());

@@ -105,12 +105,21 @@ final class KafkaCommand {
               description = "Precedes the partition number in each producer's name.")
           String producerPrefix)
       throws IOException, InterruptedException, ExecutionException {
-    if ((maxLateness == null) != sealsNothing) {
-      throw new CommandException(ExitStatus.USAGE, "pass either --max-lateness or --no-seal");
+    if (maxLateness != null && sealsNothing) {
+      throw new CommandException(ExitStatus.USAGE, "--max-lateness excludes --no-seal");
     }
     String topic = topicOptions.topic;
     ValueFormat format = topicOptions.createFormat();
     try (SealflowClient client = clusterOptions.connect()) {
+      if (maxLateness == null
+          && !sealsNothing
+          && !client
+              .getAdminClient()
+              .describeProducer(source, producerPrefix + 0)
+              .join()
+              .isSourceSelfSealing()) {
+        throw new CommandException(ExitStatus.USAGE, "pass either --max-lateness or --no-seal");
+      }
       new KafkaImporter(
               client,
               topicOptions.createClients(),

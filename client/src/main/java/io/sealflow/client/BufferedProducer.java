@@ -26,17 +26,28 @@ import org.jspecify.annotations.Nullable;
 final class BufferedProducer implements Producer {
   private final EventLoop loop;
   private final Source source;
+  private final Source sentSource;
   private final Schema schema;
   private final ProducerSession session;
   private final RequestBuffer buffer;
   private final Duration timeout;
 
-  BufferedProducer(EventLoop loop, Source source, ProducerSession session, Duration timeout) {
+  /** Completes when the controllers have been told of the session's end, if they need to be. */
+  private final CompletableFuture<?> departure;
+
+  BufferedProducer(
+      EventLoop loop,
+      Source source,
+      ProducerSession session,
+      Duration timeout,
+      CompletableFuture<?> departure) {
+    this.departure = departure;
     this.loop = loop;
     this.source = source;
     this.session = session;
     this.timeout = timeout;
-    schema = Timestamps.roundToMillis(source.schema());
+    sentSource = source.omitAssignedField();
+    schema = Timestamps.roundToMillis(sentSource.schema());
     buffer = session.getBuffer();
   }
 
@@ -88,7 +99,10 @@ final class BufferedProducer implements Producer {
     }
     int fieldCount = state.recentDigests().getFieldCount(sequence);
     return RowDigests.findMatcher(
-        source.schema(), fieldCount, sequence, digests.getSum(range) - digests.getSum(range - 1));
+        sentSource.schema(),
+        fieldCount,
+        sequence,
+        digests.getSum(range) - digests.getSum(range - 1));
   }
 
   @Override
@@ -224,6 +238,11 @@ final class BufferedProducer implements Producer {
               .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
               .join()
           && getLastSavedSequence() > savedSequence);
+      // The process may exit next. The client's loop has stopped if the client was closed first.
+      departure
+          .thenApply(unused -> true)
+          .completeOnTimeout(false, Producers.END_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
     }
   }
 
@@ -245,7 +264,7 @@ final class BufferedProducer implements Producer {
 
   private CompletableFuture<SendResult> sendIfMillis(
       Batch batch, Supplier<CompletableFuture<SendResult>> send) {
-    String violation = EventShapes.findOtherUnit(source, batch);
+    String violation = EventShapes.findOtherUnit(sentSource, batch);
     return violation == null
         ? send.get()
         : CompletableFuture.failedFuture(
@@ -268,8 +287,8 @@ final class BufferedProducer implements Producer {
   private void checkKeyTypes(SealSpec seal, Collection<KeyRange> keyRanges) {
     List<FieldType> expectedTypes =
         seal.keyFields().stream()
-            .map(index -> getSchema().getField(index).type())
-            .map(type -> type == FieldType.TIMESTAMP ? FieldType.INT64 : type)
+            .map(index -> source.schema().getField(index).type())
+            .map(type -> type.isTimestamp() ? FieldType.INT64 : type)
             .map(type -> type.isDecimal() ? FieldType.DECIMAL_18 : type)
             .toList();
     for (KeyRange range : keyRanges) {

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the outcome of each event and appends the entries. Deduplication comes before the
@@ -30,6 +31,11 @@ final class EntryAssembler {
   private record UncommittedEntry(long offset, int rowCount) {}
 
   private final Source source;
+
+  /** {@link #source} without its assigned field, which requests and digests lack. */
+  private final Source sentSource;
+
+  private final @Nullable TimeAssigner assigner;
   private final LogWriter writer;
   private final RetryResolver retries;
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
@@ -51,7 +57,14 @@ final class EntryAssembler {
   private int rowCount;
   private long byteCount;
 
-  EntryAssembler(Source source, LogWriter writer, ProducerState state, RetryResolver retries) {
+  EntryAssembler(
+      Source source,
+      LogWriter writer,
+      ProducerState state,
+      RetryResolver retries,
+      @Nullable TimeAssigner assigner) {
+    this.assigner = assigner;
+    sentSource = source.omitAssignedField();
     this.retries = retries;
     this.source = source;
     this.writer = writer;
@@ -153,7 +166,7 @@ final class EntryAssembler {
             toArray(refusedSequences),
             toArray(skippedRanges),
             batch,
-            digests.buildDigests(source, acknowledgedSequence)));
+            digests.buildDigests(sentSource, acknowledgedSequence)));
     digests = new DigestRecorder();
     parts.clear();
     refusedSequences.clear();
@@ -187,39 +200,44 @@ final class EntryAssembler {
   }
 
   private Batch selectAcceptedRows(EventsRequest request, int fromRow, int toRow) {
-    long[] rowDigests = request.getDigests(source.schema());
-    if (!EventShapes.mayExceedSizeLimit(source.schema(), request.maxRowBytes)
-        && isAcceptable(request.batch, fromRow, toRow)) {
+    long[] rowDigests = request.getDigests(sentSource.schema());
+    Batch rows = request.batch.slice(fromRow, toRow);
+    if (assigner != null) {
+      rows = assigner.addTimes(rows, state.marks());
+    }
+    if (!EventShapes.mayExceedSizeLimit(sentSource.schema(), request.maxRowBytes)
+        && isAcceptable(rows)) {
       digests.addEvents(request, rowDigests, fromRow, toRow);
-      return request.batch.slice(fromRow, toRow);
+      return rows;
     }
     int[] acceptedRows = new int[toRow - fromRow];
     int acceptedCount = 0;
     for (int row = fromRow; row < toRow; row++) {
-      String violation = EventRules.findViolation(source.schema(), request.batch, row);
+      String violation = EventRules.findViolation(source.schema(), rows, row - fromRow);
       if (violation != null) {
         request.refuseRow(row, Code.INVALID_EVENT, violation);
         refusedSequences.add(request.getSequence(row));
-      } else if (isSealed(request.batch, row)) {
-        request.refuseRow(row, Code.WINDOW_SEALED, describeSealedRow(request.batch, row));
+      } else if (isSealed(rows, row - fromRow)) {
+        request.refuseRow(row, Code.WINDOW_SEALED, describeSealedRow(rows, row - fromRow));
         refusedSequences.add(request.getSequence(row));
       } else {
-        acceptedRows[acceptedCount++] = row;
+        acceptedRows[acceptedCount++] = row - fromRow;
         digests.addEvents(request, rowDigests, row, row + 1);
       }
     }
-    return request.batch.gather(acceptedRows, 0, acceptedCount);
+    return rows.gather(acceptedRows, 0, acceptedCount);
   }
 
-  private boolean isAcceptable(Batch batch, int fromRow, int toRow) {
+  private boolean isAcceptable(Batch batch) {
+    int rowCount = batch.rowCount();
     Schema schema = source.schema();
     for (int index = 0; index < schema.size(); index++) {
       Column column = batch.getColumn(index);
-      if (EventRules.findInvalidRow(schema.getField(index), column, fromRow, toRow) < toRow) {
+      if (EventRules.findInvalidRow(schema.getField(index), column, 0, rowCount) < rowCount) {
         return false;
       }
     }
-    return findSealedRow(batch, fromRow, toRow) == toRow;
+    return findSealedRow(batch, 0, rowCount) == rowCount;
   }
 
   private boolean isSealed(Batch batch, int row) {

@@ -32,7 +32,10 @@ public interface Producer extends AutoCloseable {
   /** For how long the ingest nodes have given a session no credit for events, and why. */
   record Backpressure(Duration duration, String reason) {}
 
-  /** Returns the fields of the source, in the order in which values and columns are passed. */
+  /**
+   * Returns the fields of the source, in the order in which values and columns are passed. A field
+   * that is assigned at ingest is not among them.
+   */
   Schema getSchema();
 
   /** Returns the source's name, fields and seal. */

@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.client.Producer.Backpressure;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.QuorumWriter;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +34,8 @@ final class ProducerSession {
   private final ProducerOptions options;
   private final boolean isProxied;
   private final Source source;
+  private final Source sentSource;
+  private final @Nullable TimeAssigner assigner;
   private final QuorumWriter writer;
   private final RequestBuffer buffer;
   private final EntryAssembler assembler;
@@ -39,6 +44,9 @@ final class ProducerSession {
   private final ConfirmedEventTime eventTimes;
   private final ReplayMemory replayMemory;
   private final CallbackExecutor callbacks;
+
+  /** Completes when the session has ended, with whether its source still waits for its seals. */
+  private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
 
   /** Requests that wait for credit, or behind one that does. */
   private final ArrayDeque<ProducerRequest> waitingRequests = new ArrayDeque<>();
@@ -79,11 +87,17 @@ final class ProducerSession {
     ProducerState state = writer.getCommittedState();
     committedState = state;
     eventTimes = new ConfirmedEventTime(options.allowedLateness(), state.marks().getMinTime(), 1);
-    retries = new RetryResolver(source, options.isInputImmutable());
-    assembler = new EntryAssembler(source, writer, state, retries);
+    sentSource = source.omitAssignedField();
+    assigner =
+        source.assignedField() == null
+            ? null
+            : new TimeAssigner(
+                source, TimeAssigner.createClock(loop, writer), state.eventTimes().maxTime());
+    retries = new RetryResolver(sentSource, options.isInputImmutable());
+    assembler = new EntryAssembler(source, writer, state, retries, assigner);
     buffer =
         new RequestBuffer(
-            source,
+            sentSource,
             options,
             state.lastSequence() + 1,
             callbacks::isCallbackThread,
@@ -110,7 +124,7 @@ final class ProducerSession {
   /** May be called from any thread. */
   @Nullable EarlierDefinition findEarlierDefinition(long sequence) {
     return EarlierDefinition.findDefinition(
-        source, committedState, sequence, options.isInputImmutable());
+        sentSource, committedState, sequence, options.isInputImmutable());
   }
 
   /** Returns whether an acknowledgement would shrink the state. May be called from any thread. */
@@ -127,6 +141,10 @@ final class ProducerSession {
   /** May be called from any thread. */
   @Nullable Backpressure findBackpressure() {
     return backpressure;
+  }
+
+  CompletableFuture<Boolean> getEnding() {
+    return ending;
   }
 
   boolean isEnded() {
@@ -259,6 +277,8 @@ final class ProducerSession {
       }
       callbacks.execute(() -> request.fail(error));
     }
+    ending.complete(
+        code != Code.PRODUCER_FENCED && assembler.getMarks().getMinTime() != SealMap.CLOSED);
   }
 
   private void updateBackpressure() {
@@ -333,10 +353,11 @@ final class ProducerSession {
     for (ProducerRequest request : buffer.takeRequests()) {
       request.receivedNanos = nowNanos;
       request.receivedOffset = writer.getNextOffset();
-      SealSpec seal = source.seal();
+      SealSpec seal = sentSource.seal();
       if (request instanceof EventsRequest events
           && options.autoSeal() == ProducerOptions.AutoSeal.EVENT_TIME
-          && seal != null) {
+          && seal != null
+          && seal.isTimed()) {
         events.eventTimes = events.batch.getColumn(seal.timeField());
       }
       waitingRequests.add(request);
@@ -406,8 +427,7 @@ final class ProducerSession {
     for (ProducerRequest request : waitingRequests) {
       if (request instanceof EventsRequest events) {
         // An event at the time CLOSED must not be read as permission to close everything.
-        minTime =
-            Math.min(minTime, Math.min(events.getMinTime(seal.timeField()), Long.MAX_VALUE - 1));
+        minTime = Math.min(minTime, Math.min(getMinTime(events), Long.MAX_VALUE - 1));
       } else if (request instanceof SealRequest waitingSeal
           && canSealAhead(waitingSeal.region, regions)) {
         regions.add(waitingSeal.region.intersect(SealMap.ofAllKeys(minTime)));
@@ -418,6 +438,13 @@ final class ProducerSession {
     if (!region.isEmpty()) {
       assembler.addMark(seal.roundDown(region));
     }
+  }
+
+  /** Returns the least time that an event of {@code request} has, or that it would get now. */
+  private long getMinTime(EventsRequest request) {
+    return assigner != null && source.isSelfSealing()
+        ? assigner.getSealTime()
+        : request.getMinTime(requireNonNull(sentSource.seal()).timeField());
   }
 
   private boolean canSealAhead(SealMap region, ArrayDeque<SealMap> earlierRegions) {
@@ -447,6 +474,9 @@ final class ProducerSession {
   }
 
   private long getAutomaticSealTime() {
+    if (assigner != null && source.isSelfSealing()) {
+      return assigner.getSealTime();
+    }
     return switch (options.autoSeal()) {
       case NONE -> SealMap.OPEN;
       case WALL_CLOCK ->

@@ -8,6 +8,7 @@ import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.logclient.writer.LogWriters;
 import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.MembershipRequests;
 import io.sealflow.protocol.control.StorageRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogRequests;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Producers {
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
+  static final Duration END_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ALARM_POLL_PERIOD = Duration.ofSeconds(2);
 
   private final EventLoop loop;
@@ -205,10 +207,30 @@ final class Producers {
       if (ticker == null) {
         ticker = loop.scheduleRepeating(TICK_PERIOD, Producers.this::handleTick);
       }
+      CompletableFuture<?> departure =
+          writer.getSource().isSelfSealing()
+              ? opened.getEnding().thenCompose(this::announceEnd)
+              : CompletableFuture.allOf();
       if (!future.complete(
-          new BufferedProducer(loop, writer.getSource(), opened, options.timeout()))) {
+          new BufferedProducer(loop, writer.getSource(), opened, options.timeout(), departure))) {
         opened.end(Code.OUTCOME_UNKNOWN, "the opening was cancelled");
       }
+    }
+
+    /** Lets the source close without this session at once. Its timeout covers a failed call. */
+    private CompletableFuture<Boolean> announceEnd(boolean isAwaited) {
+      CompletableFuture<Boolean> answered = new CompletableFuture<>();
+      if (isAwaited) {
+        controllers.call(
+            new MembershipRequests.EndSession(
+                options.source(), options.name(), writer.getWriterId()),
+            END_TIMEOUT,
+            done -> answered.complete(true),
+            error -> answered.complete(false));
+      } else {
+        answered.complete(true);
+      }
+      return answered;
     }
 
     @Override

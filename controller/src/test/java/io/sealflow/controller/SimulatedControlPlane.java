@@ -197,7 +197,8 @@ final class SimulatedControlPlane {
             0,
             List.of(),
             Map.of(),
-            0);
+            0,
+            null);
     deploy(
         new Topology(
             base.name(),

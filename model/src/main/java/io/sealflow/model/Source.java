@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentSchema the fields that producers send
  * @param timestampFormats by field name, for the sent fields that declare a unit or a time zone
  * @param fieldPaths by field name, the {@code path} of the sent fields that declare one
+ * @param assignedField the field of {@code sentSchema} that the log's writer sets, or null
  * @param derived computed fields; each is resolved against {@code schema} and reads only earlier
  *     fields
  * @param schema the sent fields, then the derived fields
@@ -32,6 +33,7 @@ public record Source(
     Schema sentSchema,
     Map<String, TimestampFormat> timestampFormats,
     Map<String, String> fieldPaths,
+    @Nullable String assignedField,
     List<NamedExpression> derived,
     Schema schema,
     List<String> uniqueFields,

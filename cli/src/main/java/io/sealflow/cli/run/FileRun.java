@@ -142,7 +142,8 @@ public final class FileRun implements AutoCloseable {
               0,
               source.zones(),
               source.fieldPaths(),
-              0));
+              0,
+              source.assignedField()));
     }
     List<Sink> sinks =
         topology.sinks().stream().map(sink -> sink.withRetention(Sink.UNTIL_CONSUMED)).toList();

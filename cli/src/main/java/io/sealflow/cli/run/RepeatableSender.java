@@ -33,6 +33,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   static final int BLOCK_LINE_COUNT = 1 << 16;
 
   private final Producer producer;
+  private final Source source;
   private final Input input;
   private final @Nullable Long maxLatenessMillis;
 
@@ -52,11 +53,13 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   private Snapshot predictedTimeBeforeBlock = Snapshot.EMPTY;
 
-  /** With {@code maxLatenessMillis}, the source must have a timed seal. */
+  /** Ignores {@code maxLatenessMillis} unless the lines have the time of the source's seal. */
   public RepeatableSender(Producer producer, Input input, @Nullable Long maxLatenessMillis) {
     this.producer = producer;
+    source = producer.getSource().omitAssignedField();
     this.input = input;
-    this.maxLatenessMillis = maxLatenessMillis;
+    this.maxLatenessMillis =
+        source.seal() != null && source.seal().isTimed() ? maxLatenessMillis : null;
     comparedTime = new InputEventTime(input, maxLatenessMillis);
     eventTime = new InputEventTime(input, maxLatenessMillis);
     predictedTime = new InputEventTime(input, maxLatenessMillis);
@@ -116,7 +119,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
   }
 
   private void observeComparedTimes(long[] sequences, Batch batch, SendResult result) {
-    SealSpec seal = producer.getSource().seal();
+    SealSpec seal = source.seal();
     if (seal != null && seal.isTimed() && findAttempt(sequences[0]) == null) {
       BitSet refusedRows = new BitSet();
       result.refusals().forEach(refusal -> refusedRows.set(refusal.row()));
@@ -131,7 +134,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   /** Counts only the lines that an attempt saves, which the files and the input determine. */
   private void observeTimes(long[] sequences, Batch batch) {
-    SealSpec seal = producer.getSource().seal();
+    SealSpec seal = source.seal();
     if (seal != null && seal.isTimed()) {
       eventTime.addTimes(
           seal,
@@ -149,7 +152,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
       SealSpec seal, @Nullable EarlierDefinition earlier, long sequence, Batch batch, int row) {
     Attempt attempt = findAttempt(sequence);
     return EventRules.findViolation(
-                earlier == null ? producer.getSource().schema() : earlier.schema(), batch, row)
+                earlier == null ? source.schema() : earlier.schema(), batch, row)
             == null
         && (attempt == null
             ? input.attempts().isEmpty()
@@ -160,7 +163,7 @@ public final class RepeatableSender implements RecordSender.BatchSender {
    * Returns the rows that were late if their lines had the present values, or null without a seal.
    */
   private @Nullable BitSet predictLateRows(long[] sequences, Batch batch) {
-    SealSpec seal = producer.getSource().seal();
+    SealSpec seal = source.seal();
     if (seal == null) {
       return null;
     }
@@ -237,7 +240,6 @@ public final class RepeatableSender implements RecordSender.BatchSender {
 
   /** Returns null if the line was saved, and {@code unknown} if no attempt covers it. */
   private @Nullable Refusal resolveOutcome(Refusal unknown, Batch batch, Snapshot baseTime) {
-    Source source = producer.getSource();
     SealSpec seal = source.seal();
     Attempt attempt = findAttempt(unknown.sequence());
     if (seal == null || attempt == null) {

@@ -264,7 +264,8 @@ public final class NodeAgent {
             logs,
             shards,
             unreportedLoad,
-            context.loop().getMonotonicNanos() / 1_000_000);
+            context.loop().getMonotonicNanos() / 1_000_000,
+            context.loop().getWallClockMillis());
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));
   }

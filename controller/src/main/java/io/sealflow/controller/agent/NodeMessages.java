@@ -65,7 +65,8 @@ public final class NodeMessages implements MessageCatalog {
       List<LogReport> logs,
       List<ShardStatus> shards,
       @Nullable NodeLoad load,
-      long monotonicMillis) {}
+      long monotonicMillis,
+      long wallClockMillis) {}
 
   /**
    * The progress of a producer's log.

@@ -73,6 +73,7 @@ public final class NodeRegistry {
     }
     lastReportTicks.put(report.nodeId(), tick);
     context.getOutages().recordReport(report.nodeId());
+    context.getClock().recordReport(report.nodeId(), report.wallClockMillis());
     if (report.load() != null) {
       context.getLoads().addLoad(report.nodeId(), report.load());
     }

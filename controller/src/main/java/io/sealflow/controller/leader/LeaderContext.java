@@ -56,6 +56,8 @@ public interface LeaderContext {
 
   NodeOutages getOutages();
 
+  ClusterClock getClock();
+
   RegisteredDependencies getDependencies();
 
   default ClusterMetadata getMetadata() {

@@ -37,6 +37,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   private final ClusterMetadata metadata;
   private final NodeLoads loads;
   private final NodeOutages outages;
+  private final ClusterClock clock;
   private final RegisteredDependencies dependencies = new RegisteredDependencies();
   private final CallDispatcher dispatcher;
   private final TransactionBatcher batcher;
@@ -54,6 +55,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     dispatcher = new CallDispatcher(loop.getRandom().nextLong() | 1, metadata, this.loop);
     batcher = new TransactionBatcher(this, this.loop);
     loads = new NodeLoads(loop);
+    clock = new ClusterClock(loop, metadata);
     outages = new NodeOutages(loop);
     outages.updateNodes(metadata.getNodes());
     addMetadataListener(change -> outages.updateNodes(change.getUpdated(NodeRecord.class)));
@@ -108,6 +110,11 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
   @Override
   public NodeLoads getLoads() {
     return loads;
+  }
+
+  @Override
+  public ClusterClock getClock() {
+    return clock;
   }
 
   @Override

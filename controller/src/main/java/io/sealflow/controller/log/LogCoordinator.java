@@ -209,6 +209,13 @@ public final class LogCoordinator implements LogCloser {
     if (refuseOutdatedJoin(request, call)) {
       return;
     }
+    // Throws now, because the reply below may follow a commit.
+    getWriterTime(
+        metadata
+            .getVersions()
+            .topology()
+            .sources()
+            .get(TopologyLookup.findSource(metadata, request.source())));
     if (request.requiresMembership()) {
       admission.requireMembership(request.source(), request.producer());
     }
@@ -297,17 +304,30 @@ public final class LogCoordinator implements LogCloser {
 
   private LogDescription describeLog(LogId log, @Nullable SessionToken token) {
     Topology topology = metadata.getTopology();
-    return new LogDescription(
-        log,
-        metadata.getWrittenLog(log).writerId(),
+    Source source =
         topology != null && log.group().kind() == LogGroup.Kind.SOURCE
             ? topology
                 .sources()
                 .get(log.group().index())
                 .resolveInputHistory(metadata.getVersions().getActive().number() - 1)
-            : null,
-        context.getLoop().getWallClockMillis(),
-        token);
+            : null;
+    return new LogDescription(
+        log, metadata.getWrittenLog(log).writerId(), source, getWriterTime(source), token);
+  }
+
+  /** A writer that assigns times limits its clock by this one, which must not be wrong alone. */
+  private long getWriterTime(@Nullable Source source) {
+    if (source == null || source.assignedField() == null) {
+      return context.getLoop().getWallClockMillis();
+    }
+    return context
+        .getClock()
+        .findTimeMillis()
+        .orElseThrow(
+            () ->
+                new ControlException(
+                    ControlException.Code.UNAVAILABLE,
+                    "too few nodes have reported their clocks to the leader"));
   }
 
   private LogController getWritableLog(LogId log, IncomingCall<?> call) {

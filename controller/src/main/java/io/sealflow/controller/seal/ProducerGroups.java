@@ -48,12 +48,16 @@ final class ProducerGroups {
     return timeoutMillis == ProducerGroup.INHERITED ? source.sessionTimeoutMillis() : timeoutMillis;
   }
 
-  /** Returns whether silence removes {@code producer}. */
+  /**
+   * Returns whether silence removes {@code producer}. No session of a self-sealing source waives
+   * its timeout, because the events of its successor cannot be late.
+   */
   boolean canExpire(ProducerRecord producer) {
     SealSpec seal = source.seal();
     return (seal == null || seal.isTimed())
         && getDeclaredTimeoutMillis(producer) != Source.NO_TIMEOUT
         && (producer.hasSessionTimeout()
+            || source.isSelfSealing()
             || getGroupTimeoutMillis(producer) != ProducerGroup.INHERITED);
   }
 

@@ -11,6 +11,7 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.SetMembership;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.control.MembershipRequests.EndSession;
 import io.sealflow.protocol.control.MembershipRequests.Membership;
 import io.sealflow.protocol.control.MembershipRequests.WithdrawJoin;
 import io.sealflow.protocol.control.ProducerRequests.RemoveObsoleteProducers;
@@ -83,6 +84,7 @@ public final class ProducerMembership implements ProducerAdmission {
     context.setCallHandler(SetMembership.class, this::setMembership);
     context.setCallHandler(RemoveObsoleteProducers.class, this::removeObsoleteProducers);
     context.setCallHandler(WithdrawJoin.class, this::withdrawJoin);
+    context.setCallHandler(EndSession.class, this::handleSessionEnd);
     context.addMetadataListener(
         change -> {
           if (!requests.isEmpty() && change.affects(RecordKey.Kind.WRITTEN_LOG)) {
@@ -214,12 +216,20 @@ public final class ProducerMembership implements ProducerAdmission {
     ProducerEntry entry = sourceProgress.findProducer(producer);
     Deque<MembershipRequest> queue = requests.get(new Name(sourceProgress.getIndex(), producer));
     if (entry == null
-        || !entry.record.isMember()
+        || !(entry.record.isMember() || isIdleName(entry.record))
         || (queue != null && queue.stream().anyMatch(each -> each.state() == State.REMOVED))) {
       throw new ControlException(
           Code.INVALID_REQUEST,
           "the name has been removed from the members of source '" + source + "'");
     }
+  }
+
+  /**
+   * A name of a self-sealing source expires whenever it has no session, and loses nothing by it.
+   */
+  private boolean isIdleName(ProducerRecord record) {
+    return record.state() == State.EXPIRED
+        && progress.getSources().get(record.source()).getSource().isSelfSealing();
   }
 
   @Override
@@ -264,6 +274,28 @@ public final class ProducerMembership implements ProducerAdmission {
     if (!requests.containsKey(name)) {
       addRequest(name, MembershipRequest.createRemoval(State.EXPIRED, _ -> {}));
     }
+  }
+
+  /** Expires a member whose log has never been opened, unless that happens first. */
+  void expireUnopenedProducer(ProducerRecord producer) {
+    Name name = new Name(producer.source(), producer.name());
+    if (!requests.containsKey(name)) {
+      long writerId = metadata.getWrittenLog(producer.getLog()).writerId();
+      addRequest(name, MembershipRequest.createWithdrawal(State.EXPIRED, writerId, _ -> {}));
+    }
+  }
+
+  private void handleSessionEnd(EndSession request, IncomingCall<Done> call) {
+    ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
+    SourceProgress source = progress.findSource(request.source());
+    if (!source.getSource().isSelfSealing()) {
+      throw new ControlException(
+          Code.INVALID_REQUEST, "source '" + request.source() + "' does not seal itself");
+    }
+    addRequest(
+        new Name(source.getIndex(), source.requireProducer(request.producer()).record.name()),
+        MembershipRequest.createWithdrawal(
+            State.EXPIRED, request.sessionId(), _ -> call.reply(new Done())));
   }
 
   /** Withdraws an expiry that still waits for the log to be closed. */
@@ -481,7 +513,9 @@ public final class ProducerMembership implements ProducerAdmission {
           continue;
         }
         transaction.require(RecordKey.ofWrittenLog(log.id()));
-        releaseName(name, transaction);
+        if (!isIdleName(changed)) {
+          releaseName(name, transaction);
+        }
         if (request.changesTo(State.REMOVED)) {
           endSessionToken(name, transaction);
         }

@@ -163,7 +163,8 @@ public final class ProducerService {
             stored.inputs(),
             stored.writerId() != 0 && stored.lastSequence() == state.lastSequence(),
             stored.knownFiles()),
-        stored.externalInput());
+        stored.externalInput(),
+        source.getSource().isSelfSealing());
   }
 
   private Done storeInputs(StoreInputs request, Transaction transaction) {

@@ -37,7 +37,8 @@ public final class SealExplainer {
         source.getProducers().stream()
             .map(producer -> createStatus(producer, request, closedBefore))
             .toList(),
-        isClosed ? findAgreement(source, request) : null);
+        isClosed ? findAgreement(source, request) : null,
+        source.getSource().isSelfSealing());
   }
 
   private static long getTime(SealMap region, ExplainSeal request) {

@@ -190,7 +190,9 @@ public final class SealProgress {
         sources.get(index).setSource(topology.sources().get(index));
         continue;
       }
-      sources.add(new SourceProgress(index, topology.sources().get(index)));
+      int source = index;
+      sources.add(
+          new SourceProgress(index, topology.sources().get(index), () -> getSelfSealTime(source)));
       archivers.add(new MarkArchiver(context, sources.getLast()));
       for (ProducerRecord record : metadata.getProducers(index)) {
         addRecord(record);
@@ -200,9 +202,16 @@ public final class SealProgress {
     }
   }
 
+  private long getSelfSealTime(int source) {
+    return metadata.isActiveSource(source)
+        ? context.getClock().findTimeMillis().orElse(SealMap.OPEN)
+        : SealMap.OPEN;
+  }
+
   private void handleChange(MetadataChange change) {
     if (change.affects(RecordKey.Kind.DEPLOYMENT)) {
       loadSources();
+      changeListener.run();
     }
     change.getUpdated(ProducerRecord.class).forEach(this::addRecord);
     change.getUpdated(WrittenLogRecord.class).forEach(record -> addWrittenLog(record.log()));

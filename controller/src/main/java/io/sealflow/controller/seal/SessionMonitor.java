@@ -1,7 +1,11 @@
 package io.sealflow.controller.seal;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -19,8 +23,9 @@ import java.util.stream.Collectors;
 
 /**
  * Expires the members that no ingest node has heard from for the timeout of their group or lease.
- * While most members are silent the fault is presumed to be in the cluster, and no timeout runs.
- * Nor does a member expire while it waits for the leader.
+ * While most members are silent the fault is presumed to be in the cluster, and no timeout runs. A
+ * self-sealing source, which often has one writer, checks the replicas of each log instead. Nor
+ * does a member expire while it waits for the leader.
  */
 public final class SessionMonitor {
   private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
@@ -34,7 +39,11 @@ public final class SessionMonitor {
   /** The time in which all ingest nodes report to a new leader. */
   private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
 
+  /** A self-sealing source waits this long for a member to open its log for the first time. */
+  private static final Duration OPENING_DELAY = Duration.ofSeconds(1);
+
   private final EventLoop loop;
+  private final NodeOutages outages;
   private final ClusterMetadata metadata;
   private final SealProgress progress;
   private final ProducerMembership membership;
@@ -46,6 +55,7 @@ public final class SessionMonitor {
     this.progress = progress;
     this.membership = membership;
     loop = context.getLoop();
+    outages = context.getOutages();
     metadata = context.getMetadata();
     updates = new MemberUpdates(context.getStore());
     termStartNanos = loop.getMonotonicNanos();
@@ -69,11 +79,34 @@ public final class SessionMonitor {
   private void checkSource(SourceProgress source) {
     List<ProducerEntry> members = source.getMembers();
     removeFinishedMembers(source, members);
+    if (source.getSource().isSelfSealing()) {
+      members.stream()
+          .filter(this::isUnopened)
+          .forEach(member -> membership.expireUnopenedProducer(member.record));
+    }
     members.stream()
         .collect(
             Collectors.groupingBy(
                 member -> getTimeoutNanos(source, member), TreeMap::new, Collectors.toList()))
         .forEach((timeoutNanos, peers) -> expireSilentMembers(source, peers, timeoutNanos));
+  }
+
+  private boolean isUnopened(ProducerEntry member) {
+    LogId log = member.record.getLog();
+    return metadata.getWrittenLog(log).epoch() == 0
+        && loop.getMonotonicNanos() - member.sessionStartNanos > OPENING_DELAY.toNanos()
+        && !membership.getLogCloser().isWriterWaiting(log);
+  }
+
+  /** Returns whether the silence of {@code member} may be that of the replicas of its log. */
+  private boolean lacksReportingQuorum(ProducerEntry member) {
+    WrittenLog log = metadata.getWrittenLog(member.record.getLog());
+    return log.status() != WrittenLog.Status.CLOSED
+        && log.segments().getLast().replicas().stream()
+                .map(WrittenLog.Replica::nodeId)
+                .filter(node -> !outages.isSilent(node) && !outages.mayBeReconnecting(node))
+                .count()
+            < Replication.QUORUM;
   }
 
   private static long getTimeoutNanos(SourceProgress source, ProducerEntry member) {
@@ -89,9 +122,11 @@ public final class SessionMonitor {
     long nowNanos = loop.getMonotonicNanos();
     long silenceNanos = Math.clamp(timeoutNanos / 2, MIN_SILENCE.toNanos(), MAX_SILENCE.toNanos());
     Predicate<ProducerEntry> isSilent = member -> member.lastContactNanos < nowNanos - silenceNanos;
-    boolean isPaused = hasSilentMajority(source, isSilent, timeoutNanos);
+    boolean isSelfSealing = source.getSource().isSelfSealing();
+    boolean hasSilentMajority = !isSelfSealing && hasSilentMajority(source, isSilent, timeoutNanos);
     Set<String> unstartedImports = findUnstartedImports(source, members);
     for (ProducerEntry member : members) {
+      boolean isPaused = hasSilentMajority || (isSelfSealing && lacksReportingQuorum(member));
       if (isPaused) {
         member.lastPauseNanos = nowNanos;
       }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The committed marks of one source's producers, and the region that they all cover. */
@@ -32,6 +33,7 @@ final class SourceProgress {
   private static final long ROTATION_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final int index;
+  private final LongSupplier selfSealTime;
   private Source source;
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
@@ -40,7 +42,13 @@ final class SourceProgress {
   private int memberCount;
   private int expiredCount;
 
-  SourceProgress(int index, Source source) {
+  /**
+   * Creates the progress of a source without producers.
+   *
+   * @param selfSealTime returns the time up to which a self-sealing source may close
+   */
+  SourceProgress(int index, Source source, LongSupplier selfSealTime) {
+    this.selfSealTime = selfSealTime;
     this.index = index;
     this.source = source;
     groups = new ProducerGroups(source);
@@ -123,9 +131,15 @@ final class SourceProgress {
 
   /** Returns whether more becomes closable when only the wall clock advances. */
   boolean isLimitedByClock(long wallClockMillis) {
+    if (memberCount == 0) {
+      return source.isSelfSealing();
+    }
     return expiredCount > 0
-        && memberCount > 0
-        && memberMarks.getIntersection().getMinTime() > wallClockMillis;
+        && memberMarks.getIntersection().getMinTime() > getTimeLimit(wallClockMillis);
+  }
+
+  private long getTimeLimit(long wallClockMillis) {
+    return source.isSelfSealing() ? selfSealTime.getAsLong() : wallClockMillis;
   }
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
@@ -168,10 +182,10 @@ final class SourceProgress {
   /** Returns the region that the members' marks allow to close. */
   SealMap getClosableRegion(long wallClockMillis) {
     SealSpec seal = source.seal();
-    if (seal == null || memberCount == 0) {
+    if (seal == null || (memberCount == 0 && !source.isSelfSealing())) {
       return SealMap.EMPTY;
     }
-    SealMap region = memberMarks.getIntersection();
+    SealMap region = memberCount == 0 ? SealMap.FULL : memberMarks.getIntersection();
     if (!isLimitedByClock(wallClockMillis)) {
       return region;
     }
@@ -179,9 +193,11 @@ final class SourceProgress {
     // limit applies only to the time of all keys: keys that followed the clock would never close.
     long sealedTime = region.getMinTime();
     long resolutionMillis =
-        sealedTime <= wallClockMillis + CLOCK_RESOLUTION_MILLIS ? 1 : CLOCK_RESOLUTION_MILLIS;
-    long limitTime =
-        seal.roundDown(SealMap.ofAllKeys(wallClockMillis).roundDown(resolutionMillis)).getMinTime();
+        source.isSelfSealing() || sealedTime <= wallClockMillis + CLOCK_RESOLUTION_MILLIS
+            ? 1
+            : CLOCK_RESOLUTION_MILLIS;
+    SealMap limit = SealMap.ofAllKeys(getTimeLimit(wallClockMillis));
+    long limitTime = seal.roundDown(limit.roundDown(resolutionMillis)).getMinTime();
     return region.mapTimes(time -> time == sealedTime ? limitTime : time);
   }
 

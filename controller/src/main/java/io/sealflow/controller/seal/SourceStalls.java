@@ -103,7 +103,9 @@ public final class SourceStalls {
   /** Names the members with the first cause that any member has. */
   private Optional<Stall> findStall(SourceProgress source) {
     if (source.getMemberCount() == 0) {
-      return findStallWithoutMembers(source);
+      return source.getSource().isSelfSealing()
+          ? Optional.empty()
+          : findStallWithoutMembers(source);
     }
     return source.getMembers().stream()
         .map(member -> member.stallCause)

@@ -96,13 +96,26 @@ final class LogCluster {
   }
 
   LogCluster(long seed, int ingestCount, JournalSettings journalSettings, long sessionTimeout) {
+    this(
+        seed,
+        ingestCount,
+        journalSettings,
+        new Source(
+            SOURCE,
+            SCHEMA,
+            new SealSpec(List.of(2), 1, WINDOW_MILLIS, 1),
+            List.of(),
+            sessionTimeout,
+            Map.of(),
+            0));
+  }
+
+  LogCluster(long seed, int ingestCount, JournalSettings journalSettings, Source source) {
     this.journalSettings = journalSettings;
     simulation = new Simulation(seed);
     CONTROLLER_IDS.forEach(id -> simulation.addNode(id, NodeRole.CONTROLLER, this::bootController));
     IntStream.range(0, ingestCount).forEach(_ -> addIngestNode());
     runUntil(() -> leader != null && getMetadata().getNodes().size() == ingestCount + 3);
-    SealSpec seal = new SealSpec(List.of(2), 1, WINDOW_MILLIS, 1);
-    Source source = new Source(SOURCE, SCHEMA, seal, List.of(), sessionTimeout, Map.of(), 0);
     // A stage that no worker runs keeps the controllers from truncating by themselves.
     Stage stage =
         new Stage("idle", Stage.Mode.ORDER, 1, List.of(), List.of(), List.of(), List.of());

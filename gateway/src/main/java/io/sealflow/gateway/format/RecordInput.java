@@ -66,7 +66,8 @@ public final class RecordInput {
 
   /** As {@link #getInputSchema(Source)}, for a text that may have been sent before. */
   public static InputSchema getInputSchema(
-      Source source, boolean allowsEmptySurplusCells, boolean allowsEarlierHeader) {
+      Source declared, boolean allowsEmptySurplusCells, boolean allowsEarlierHeader) {
+    Source source = declared.omitAssignedField();
     return new InputSchema(
         source.schema(),
         source.timestampFormats(),

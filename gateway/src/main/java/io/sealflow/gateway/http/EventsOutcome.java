@@ -134,7 +134,7 @@ final class EventsOutcome {
 
   private Map<String, Object> describeRejection(
       Rejection rejection, @Nullable List<@Nullable Object> values) {
-    Source source = producer.getSource();
+    Source source = producer.getSource().omitAssignedField();
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("line", rejection.line());
     body.put("code", rejection.code());

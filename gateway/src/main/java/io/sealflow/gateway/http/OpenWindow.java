@@ -51,7 +51,9 @@ record OpenWindow(
     List<ProducerStatus> behind =
         members.stream().filter(member -> member.sealedBefore() < required).toList();
     List<ProducerStatus> awaited =
-        behind.isEmpty() ? source.getProducers(ProducerRecord.State.EXPIRED) : behind;
+        behind.isEmpty() && !source.isSelfSealing()
+            ? source.getProducers(ProducerRecord.State.EXPIRED)
+            : behind;
     return new OpenWindow(
         component,
         term.source(),

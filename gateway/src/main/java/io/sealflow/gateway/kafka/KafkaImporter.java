@@ -179,7 +179,9 @@ public final class KafkaImporter {
       Map<TopicPartition, Producer> producers) {
     Map<TopicPartition, PartitionSealer> sealers = new LinkedHashMap<>();
     Duration maxLateness = importOptions.maxLateness();
-    if (maxLateness != null) {
+    if (maxLateness != null
+        && producers.values().stream()
+            .noneMatch(producer -> producer.getSource().isSelfSealing())) {
       producers.forEach(
           (partition, producer) ->
               sealers.put(

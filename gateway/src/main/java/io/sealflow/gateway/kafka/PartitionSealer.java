@@ -30,7 +30,7 @@ final class PartitionSealer implements RecordSender.BatchSender {
   private LongUnaryOperator writeTimes = _ -> ConfirmedEventTime.NO_WRITE_TIME;
 
   PartitionSealer(Producer producer, Duration maxLateness, InstantSource clock) {
-    SealSpec sourceSeal = producer.getSource().seal();
+    SealSpec sourceSeal = producer.getSource().omitAssignedField().seal();
     if (sourceSeal == null || !sourceSeal.isTimed()) {
       throw new IllegalArgumentException(
           "the source '%s' has no timed seal; pass --no-seal instead of --max-lateness"

@@ -106,7 +106,10 @@ public final class QuorumWriter implements LogWriter {
     writers.controller.call(
         new LogRequests.DescribeLog(getLog()),
         timeout,
-        reply -> onReply.accept(requireNonNull(reply.source())),
+        reply -> {
+          setClusterTime(reply);
+          onReply.accept(requireNonNull(reply.source()));
+        },
         error -> onFailure.run());
   }
 
@@ -123,7 +126,7 @@ public final class QuorumWriter implements LogWriter {
     return window.getCommittedState();
   }
 
-  /** Returns the time of the controller leader that admitted this writer. */
+  /** Returns the time of the controller leader that last described the log. */
   public long getClusterTimeMillis() {
     return clockOffsetMillis + loop.getMonotonicNanos() / 1_000_000;
   }
@@ -281,10 +284,14 @@ public final class QuorumWriter implements LogWriter {
         describeRequest,
         reply -> {
           description = reply;
-          clockOffsetMillis = reply.wallClockMillis() - loop.getMonotonicNanos() / 1_000_000;
+          setClusterTime(reply);
           callController(
               new LogRequests.OpenLog(getSession(), reply.lastWriterId()), this::handleOpened);
         });
+  }
+
+  private void setClusterTime(LogDescription reply) {
+    clockOffsetMillis = reply.wallClockMillis() - loop.getMonotonicNanos() / 1_000_000;
   }
 
   private void handleOpened(OpenedSegment opened) {

@@ -53,7 +53,7 @@ final class SourceReader {
       throw ErrorCode.INVALID_VALUE.createException(
           fieldsNode.position(), "'fields' is empty; a source needs at least one field");
     }
-    InputSchema input = values.readInputSchema(fieldsNode, "fields", "unique", "path");
+    InputSchema input = values.readInputSchema(fieldsNode, "fields", "unique", "path", "assigned");
     Schema sentSchema = input.schema();
     Schema schema = sentSchema;
     List<NamedExpression> derived = new ArrayList<>();
@@ -71,13 +71,15 @@ final class SourceReader {
         schema = values.createSchema(fields, entry.key().position());
       }
     }
-    Source.Seal seal = readSeal(schema, derived);
+    String assignedField = readAssignedField(fieldsNode.asMapping("fields"), sentSchema);
+    Source.Seal seal = readSeal(schema, derived, assignedField);
     return new Source(
         name.text(),
         name.position(),
         sentSchema,
         input.timestampFormats(),
         readPaths(fieldsNode.asMapping("fields"), sentSchema),
+        assignedField,
         List.copyOf(derived),
         schema,
         sentSchema.fields().stream()
@@ -120,6 +122,53 @@ final class SourceReader {
     return paths;
   }
 
+  private @Nullable String readAssignedField(Node.Mapping fields, Schema schema) {
+    List<String> names = new ArrayList<>();
+    for (Field field : schema.fields()) {
+      if (fields.find(field.name()) instanceof Node.Mapping details
+          && details.find("assigned") != null) {
+        errors.tryRun(() -> checkAssignedField(field, details, names, fields.entries().size()));
+        names.add(field.name());
+      }
+    }
+    return names.stream()
+        .findFirst()
+        .filter(first -> schema.getField(schema.indexOf(first)).type().isTimestamp())
+        .orElse(null);
+  }
+
+  private static void checkAssignedField(
+      Field field, Node.Mapping details, List<String> earlierNames, int fieldCount) {
+    Node node = details.require("assigned");
+    if (!node.asScalar("assigned").text().equals("ingest")) {
+      throw node.createMismatch("assigned", "ingest");
+    }
+    String violation = null;
+    if (!field.type().isTimestamp()) {
+      violation = "'assigned' applies only to timestamp, but the type is " + field.type();
+    } else if (!earlierNames.isEmpty()) {
+      violation =
+          "'%s' is assigned already, and a source may have only one such field; to copy it, use 'derived'"
+              .formatted(earlierNames.getFirst());
+    } else if (fieldCount == 1) {
+      violation = "the only field is assigned, but producers must send at least one";
+    } else if (field.optional() || details.getBoolean("unique", false)) {
+      violation =
+          "the assigned field '%s' is never null, and events may share its value; remove '%s'"
+              .formatted(field.name(), field.optional() ? "optional" : "unique");
+    }
+    for (String key : List.of("unit", "time_zone", "path")) {
+      if (violation == null && details.find(key) != null) {
+        violation =
+            "the assigned field '%s' is not read from the input; remove '%s'"
+                .formatted(field.name(), key);
+      }
+    }
+    if (violation != null) {
+      throw ErrorCode.INVALID_VALUE.createException(node.position(), violation);
+    }
+  }
+
   private static String readPath(Node node) {
     String path = node.asScalar("path").text();
     if (!PATH.matcher(path).matches()) {
@@ -147,10 +196,13 @@ final class SourceReader {
     return true;
   }
 
-  private Source.@Nullable Seal readSeal(Schema schema, List<NamedExpression> derived) {
+  private Source.@Nullable Seal readSeal(
+      Schema schema, List<NamedExpression> derived, @Nullable String assignedField) {
     Node node = section.find("seal");
     if (node == null) {
-      return null;
+      return assignedField == null
+          ? null
+          : new Source.Seal(List.of(), createSealTime(assignedField, derived));
     }
     List<String> keyFields = new ArrayList<>();
     Source.SealTime time = null;
@@ -167,8 +219,7 @@ final class SourceReader {
       if (!field.type().isTimestamp()) {
         keyFields.add(fieldName);
       } else if (time == null) {
-        Lineage origin = Source.traceField(fieldName, derived);
-        time = new Source.SealTime(fieldName, origin.field(), origin.mapping());
+        time = createSealTime(fieldName, derived);
       } else {
         errors.add(
             ErrorCode.INVALID_VALUE,
@@ -181,6 +232,11 @@ final class SourceReader {
       }
     }
     return new Source.Seal(List.copyOf(keyFields), time);
+  }
+
+  private static Source.SealTime createSealTime(String field, List<NamedExpression> derived) {
+    Lineage origin = Source.traceField(field, derived);
+    return new Source.SealTime(field, origin.field(), origin.mapping());
   }
 
   private @Nullable Duration readMaxSealLead() {

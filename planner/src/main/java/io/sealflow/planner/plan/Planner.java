@@ -192,7 +192,8 @@ public final class Planner {
         toMillis(producers.sealPeriod()),
         pipeline.zones(),
         source.fieldPaths(),
-        source.retention() == null ? 0 : source.retention().toMillis());
+        source.retention() == null ? 0 : source.retention().toMillis(),
+        source.assignedField());
   }
 
   private static ProducerGroup createGroup(Producers.Group group) {

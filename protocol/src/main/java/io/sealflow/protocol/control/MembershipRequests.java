@@ -1,6 +1,7 @@
 package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
@@ -20,6 +21,19 @@ public final class MembershipRequests implements MessageCatalog {
     @Override
     public Class<Membership> getReplyType() {
       return Membership.class;
+    }
+  }
+
+  /**
+   * Announces that a session of a self-sealing source has ended. Its log is fenced and its name
+   * expires without a timeout, unless another session has opened the log since.
+   */
+  @MessageType(id = 348, senders = Principal.Role.PRODUCER)
+  public record EndSession(String source, String producer, long sessionId)
+      implements ControlRequest<Done> {
+    @Override
+    public Class<Done> getReplyType() {
+      return Done.class;
     }
   }
 

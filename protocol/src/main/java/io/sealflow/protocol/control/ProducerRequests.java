@@ -37,7 +37,8 @@ public final class ProducerRequests implements MessageCatalog {
       long lastSequence,
       long sealedBefore,
       InputHistory history,
-      @Nullable ExternalInput externalInput) {}
+      @Nullable ExternalInput externalInput,
+      boolean isSourceSelfSealing) {}
 
   /** Reads the exact position of a name, which need not be known. Fences no session. */
   @MessageType(id = 309, senders = Principal.Role.PRODUCER)

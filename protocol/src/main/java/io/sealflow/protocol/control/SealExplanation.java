@@ -17,7 +17,8 @@ public record SealExplanation(
     long closedBefore,
     long membershipVersion,
     List<ProducerStatus> producers,
-    @Nullable Agreement agreement) {
+    @Nullable Agreement agreement,
+    boolean isSelfSealing) {
   public List<ProducerStatus> getProducers(ProducerRecord.State state) {
     return producers.stream().filter(producer -> producer.state() == state).toList();
   }

@@ -59,6 +59,20 @@ public record SealSpec(
         : !sealed.getAdvanceOver(previous).isEmpty();
   }
 
+  /** Returns this seal for a schema without {@code field}, which is no key field. */
+  SealSpec omitField(int field) {
+    List<Integer> keys = keyFields.stream().map(key -> key > field ? key - 1 : key).toList();
+    return timeField == field
+        ? new SealSpec(keys, UNTIMED, 1, 1)
+        : new SealSpec(
+            keys,
+            timeField > field ? timeField - 1 : timeField,
+            granularityMillis,
+            releasePeriodMillis,
+            window,
+            majorPeriodMillis);
+  }
+
   public boolean isTimed() {
     return timeField != UNTIMED;
   }

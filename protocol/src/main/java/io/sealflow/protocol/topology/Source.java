@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldPaths by field name, the {@code path} of the fields that declare one
  * @param retentionMillis how long the archive keeps events for backtests; 0 keeps only those that a
  *     restore needs
+ * @param assignedField the timestamp of {@code schema} that the log's writer sets, or null
  */
 public record Source(
     String name,
@@ -46,7 +47,9 @@ public record Source(
     @SinceRevision(4) long sealPeriodMillis,
     @SinceRevision(4) List<StoredZone> zones,
     @SinceRevision(4) Map<String, String> fieldPaths,
-    @SinceRevision(4) long retentionMillis) {
+    @SinceRevision(4) long retentionMillis,
+    @SinceRevision(4) @Nullable String assignedField) {
+
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(
       Schema schema,
@@ -102,7 +105,8 @@ public record Source(
         0,
         List.of(),
         Map.of(),
-        0);
+        0,
+        null);
   }
 
   /**
@@ -133,7 +137,73 @@ public record Source(
         sealPeriodMillis,
         zones,
         fieldPaths,
-        newRetentionMillis);
+        newRetentionMillis,
+        assignedField);
+  }
+
+  /** Returns the index of {@link #assignedField}, or -1. */
+  public int getAssignedIndex() {
+    return assignedField == null ? -1 : schema.requireIndex(assignedField);
+  }
+
+  /** Returns whether the seal's time is assigned, so that it advances with the clock. */
+  public boolean isSelfSealing() {
+    return seal != null && seal.isTimed() && seal.timeField() == getAssignedIndex();
+  }
+
+  /**
+   * Returns the source as it appears to those who parse, compare and send its events: without the
+   * assigned field. A seal on that field becomes untimed, because it refuses only closed keys.
+   */
+  public Source omitAssignedField() {
+    if (assignedField == null) {
+      return this;
+    }
+    return withFields(
+        omitAssignedField(schema),
+        seal == null ? null : seal.omitField(getAssignedIndex()),
+        earlierInputs.stream()
+            .map(
+                input ->
+                    new InputDefinition(
+                        omitAssignedField(input.schema),
+                        input.timestampFormats,
+                        input.zones,
+                        input.fieldPaths))
+            .toList(),
+        null);
+  }
+
+  public Source withAssignedField(@Nullable String field) {
+    return withFields(schema, seal, earlierInputs, field);
+  }
+
+  private Source withFields(
+      Schema newSchema,
+      @Nullable SealSpec newSeal,
+      List<InputDefinition> newEarlierInputs,
+      @Nullable String newAssignedField) {
+    return new Source(
+        name,
+        newSchema,
+        newSeal,
+        initialProducers,
+        sessionTimeoutMillis,
+        timestampFormats,
+        maxSealLeadMillis,
+        newEarlierInputs,
+        hasUnrecordedInputs,
+        namedGroups,
+        sealPeriodMillis,
+        zones,
+        fieldPaths,
+        retentionMillis,
+        newAssignedField);
+  }
+
+  private Schema omitAssignedField(Schema all) {
+    return new Schema(
+        all.fields().stream().filter(field -> !field.name().equals(assignedField)).toList());
   }
 
   /** Returns the named groups or, without them, the initial producers as one group. */

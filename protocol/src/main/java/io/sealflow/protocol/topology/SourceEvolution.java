@@ -5,6 +5,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,13 @@ public final class SourceEvolution {
    * @throws IllegalArgumentException if saved entries or open producers could violate it
    */
   public static Source evolveSource(Source stored, Source declared) {
+    if (!Objects.equals(stored.assignedField(), declared.assignedField())) {
+      throw createError(
+          stored,
+          stored.assignedField() == null
+              ? "its field '" + declared.assignedField() + "' becomes assigned"
+              : "its field '" + stored.assignedField() + "' is no longer assigned");
+    }
     List<Field> fields = new ArrayList<>();
     for (Field previous : stored.schema().fields()) {
       int index = declared.schema().indexOf(previous.name());
@@ -62,7 +70,8 @@ public final class SourceEvolution {
         declared.sealPeriodMillis(),
         declared.zones(),
         declared.fieldPaths(),
-        declared.retentionMillis());
+        declared.retentionMillis(),
+        declared.assignedField());
   }
 
   /**
