@@ -43,6 +43,7 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
 import java.nio.charset.StandardCharsets;
@@ -137,10 +138,20 @@ public final class AdminClient {
   /**
    * Waits until the pipeline has processed every committed event and every step that the committed
    * marks allow, and has committed all resulting output. Returns the end of every output log. Fails
-   * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending.
+   * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending. A source
+   * that seals itself never stops, so its steps after this call are not awaited.
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
-    return pollNodes(timeout, "the pipeline had not drained", new DrainCheck()::examineRound);
+    DrainCheck drain = new DrainCheck();
+    BacklogCheck backlog = new BacklogCheck(loop, null, ControllerClient.NO_TIMEOUT);
+    return pollNodes(
+        timeout,
+        "the pipeline had not drained",
+        (cluster, nodes) ->
+            cluster.requireDeployment().topology().sources().stream()
+                    .anyMatch(Source::isSelfSealing)
+                ? backlog.examineRound(cluster, nodes)
+                : drain.examineRound(cluster, nodes));
   }
 
   /**

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BacklogCheck {
   private final EventLoop loop;
-  private final String sink;
+  private final @Nullable String sink;
   private final Duration stallTimeout;
   private final Set<Integer> stages = new TreeSet<>();
   private final Map<Integer, SavedInputCheck> sources = new TreeMap<>();
@@ -48,7 +48,8 @@ final class BacklogCheck {
   private long lastProgress = -1;
   private long lastProgressNanos;
 
-  BacklogCheck(EventLoop loop, String sink, Duration stallTimeout) {
+  /** A null {@code sink} stands for all sinks. */
+  BacklogCheck(EventLoop loop, @Nullable String sink, Duration stallTimeout) {
     this.loop = loop;
     this.sink = sink;
     this.stallTimeout = stallTimeout;
@@ -61,7 +62,8 @@ final class BacklogCheck {
       // After a replacement, the ends of the new version's logs also cover the earlier versions.
       stageCount = topology.stages().size();
       stages.clear();
-      findSink(topology).outputs().forEach(output -> addOutput(cluster, output));
+      (sink == null ? topology.sinks() : List.of(findSink(topology)))
+          .forEach(each -> each.outputs().forEach(output -> addOutput(cluster, output)));
     }
     // A child's start covers the input of its parents, whose output must be read too.
     cluster.parentEnds().stream()

@@ -68,7 +68,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
   private boolean hasLookups;
 
-  @Option(names = "--event-time", description = "Add decimals and the rules in event time.")
+  @Option(
+      names = "--event-time",
+      description = "Add decimals, rules in event time and assigned times.")
   private boolean hasEventTimeRules;
 
   private PrimitiveIterator.OfLong seeds = LongStream.empty().iterator();

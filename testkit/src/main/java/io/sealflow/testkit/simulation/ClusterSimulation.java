@@ -1,5 +1,6 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
@@ -67,7 +68,7 @@ final class ClusterSimulation {
         new SimulatedCluster(
             simulation, pipelines, isOverloaded, lookupCount, this::observeMetadata);
     workload = new Workload(simulation, cluster, inputs, isOverloaded);
-    checker = new DeliveryChecker(pipeline, inputs);
+    checker = new DeliveryChecker(pipeline, inputs, workload.getAssigningWriters());
     faults = new FaultInjector(simulation, cluster, workload);
     simulation.getNetwork().setFilter(this::acceptMessage);
     new StateTracer(simulation, cluster, inputs).start();
@@ -146,11 +147,27 @@ final class ClusterSimulation {
     waitUntil(
         "the subscriptions", () -> workload.getReaders().stream().allMatch(SinkReader::isOpen));
     workload.startProducers();
+    if (pipeline.variant().hasEventTimeRules()) {
+      workload.startAssigningWriters();
+    }
   }
 
   void finishInputs() {
     workload.finishInputs();
     waitUntil("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
+    List<AssignedTimeWriter> writers = workload.getAssigningWriters();
+    if (!writers.isEmpty()) {
+      waitUntil(
+          "the last arrivals", () -> writers.stream().allMatch(AssignedTimeWriter::isFinished));
+      long endMillis = writers.getFirst().getMaxAssignedMillis() + SimulatedPipeline.PERIOD_MILLIS;
+      waitUntil("the seal of the quiet source", () -> getClosedArrivalMillis() >= endMillis);
+    }
+  }
+
+  private long getClosedArrivalMillis() {
+    ClusterMetadata metadata = getMetadata();
+    int source = TopologyLookup.findSource(metadata, SimulatedPipeline.ARRIVALS);
+    return metadata.getClosure(source).region().getMinTime();
   }
 
   /** Waits until the consumers have read every sink to its end, and returns one of them. */

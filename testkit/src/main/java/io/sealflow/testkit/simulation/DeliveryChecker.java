@@ -17,9 +17,14 @@ final class DeliveryChecker {
 
   private final SimulatedPipeline pipeline;
   private final List<ProducerInput> inputs;
+  private final List<AssignedTimeWriter> assigningWriters;
   private final Map<LogPosition, List<Tuple>> entries = new HashMap<>();
 
-  DeliveryChecker(SimulatedPipeline pipeline, List<ProducerInput> inputs) {
+  DeliveryChecker(
+      SimulatedPipeline pipeline,
+      List<ProducerInput> inputs,
+      List<AssignedTimeWriter> assigningWriters) {
+    this.assigningWriters = assigningWriters;
     this.pipeline = pipeline;
     this.inputs = inputs;
   }
@@ -50,13 +55,14 @@ final class DeliveryChecker {
     Oracle oracle =
         new Oracle(pipeline.analysis(), ComponentJars.createClassLoader(pipeline.bundle().jars()));
     for (String source : inputs.stream().map(input -> input.source).distinct().toList()) {
-      int[] sentFields = IntStream.range(0, EVENT_FIELD_COUNT).toArray();
-      List<Tuple> events =
-          sinks.getOrDefault(source, List.of()).stream()
-              .map(row -> row.project(sentFields))
-              .toList();
+      List<Tuple> events = getEvents(sinks, source);
       checkEvents(source, events);
       oracle.addEvents(source, events);
+    }
+    if (!assigningWriters.isEmpty()) {
+      List<Tuple> events = getEvents(sinks, SimulatedPipeline.ARRIVALS);
+      assigningWriters.forEach(writer -> writer.checkEvents(events));
+      oracle.addEvents(SimulatedPipeline.ARRIVALS, events);
     }
     List<String> violations =
         oracle
@@ -64,6 +70,14 @@ final class DeliveryChecker {
             .evaluatePipeline()
             .findViolations(pipeline.analysis().pipeline(), sinks);
     Promise.CORRECT_OUTPUT.require(violations.isEmpty(), () -> String.join("; ", violations));
+  }
+
+  /** Returns the rows of the sink of {@code source}, without their derived fields. */
+  private static List<Tuple> getEvents(Map<String, List<Tuple>> sinks, String source) {
+    int[] storedFields = IntStream.range(0, EVENT_FIELD_COUNT).toArray();
+    return sinks.getOrDefault(source, List.of()).stream()
+        .map(row -> row.project(storedFields))
+        .toList();
   }
 
   private void checkRelease(Tuple total) {

@@ -29,7 +29,8 @@ record SimulatedPipeline(
    * @param tableCount how many of {@link #TABLES} are declared
    * @param hasKeyedOrder adds {@link #KEY_NUMBERS}, a stage that inherits its order, and one that
    *     orders it again
-   * @param hasEventTimeRules adds decimals, and each setting that relates records by event time
+   * @param hasEventTimeRules adds decimals, each setting that relates records by event time, and
+   *     {@link #ARRIVALS}
    */
   record Variant(
       boolean hasSecondSource,
@@ -142,6 +143,9 @@ record SimulatedPipeline(
   static final String EVENTS = "events";
   static final String CAPTURES = "captures";
 
+  /** A source and sink of (event_id, time, key, amount), whose time is assigned at ingest. */
+  static final String ARRIVALS = "arrivals";
+
   /** A sink of (key, period, ...) that {@link #EVENTS} seals. */
   static final String TOTALS = "totals";
 
@@ -181,6 +185,14 @@ record SimulatedPipeline(
             period: window(event_time, '500ms')
           seal: [key, tick]
           producers: %d
+          session_timeout: 2s
+      """;
+  private static final String ARRIVAL_SOURCE =
+      """
+        arrivals:
+          fields: {event_id: int64, arrival_time: {type: timestamp, assigned: ingest}, key: int64, amount: int64}
+          derived: {period: "window(arrival_time, '500ms')"}
+          producers: ['0', absent]
           session_timeout: 2s
       """;
   private static final String BASE_COMPONENTS =
@@ -340,6 +352,13 @@ record SimulatedPipeline(
         new_prices: {type: deduplicate, input: priced, by: [price], ttl: 1s}
         rates: {type: map, input: captures, select: {key: key, event_time: event_time, rate: amount * 0.001}}
         rated: {type: lookup, input: priced, stream: rates, on: [key], ttl: 2s}
+        arrival_totals: {type: aggregate, input: arrivals, by: [key, period], compute: {total: sum(amount)}}
+        recent_arrivals:
+          type: aggregate
+          input: arrivals
+          by: [key]
+          rolling: {time: arrival_time, size: 1s}
+          compute: {event_id: event_id, total: sum(amount)}
       """;
 
   static SimulatedPipeline compile(Variant variant) {
@@ -370,6 +389,7 @@ record SimulatedPipeline(
     return "pipeline: simulation\nsources:\n"
         + SOURCE.formatted(EVENTS, "us", INITIAL_PRODUCER_COUNT)
         + (variant.hasSecondSource() ? SOURCE.formatted(CAPTURES, "ms", 1) : "")
+        + (variant.hasEventTimeRules() ? ARRIVAL_SOURCE : "")
         + BASE_COMPONENTS
         + (variant.hasAddedComponents() ? ADDED_COMPONENTS : "")
         + (variant.hasSecondSource() ? JOIN_COMPONENTS : "")
@@ -401,7 +421,7 @@ record SimulatedPipeline(
         + (variant.hasKeyedOrder() ? ", key_numbers, key_sums, key_maxima, amount_sums" : "")
         + (variant.hasCycle() ? ", reached" : "")
         + (variant.hasEventTimeRules()
-            ? ", periodic_totals, rolling_totals, bursts, new_prices, rated"
+            ? ", periodic_totals, rolling_totals, bursts, new_prices, rated, arrivals, arrival_totals, recent_arrivals"
             : "")
         + (variant.hasCustomComponent() ? ", order_digest.digests, idle_sessions.sessions" : "")
         + (variant.hasSecondSource() ? ", captures, last_captures, unmatched" : "")

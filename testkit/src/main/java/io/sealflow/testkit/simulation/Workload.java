@@ -36,6 +36,7 @@ final class Workload {
   /** The producers that no window waits for at the start. */
   private final List<ProducerHost> lateJoiners;
 
+  private final List<AssignedTimeWriter> assigningWriters = new ArrayList<>();
   private final List<SinkReader> readers = new ArrayList<>();
   private final List<CompletableFuture<?>> operatorCalls = new ArrayList<>();
   private final long eventTimeLagMillis;
@@ -99,10 +100,24 @@ final class Workload {
   }
 
   List<SimulatedClient> getProcesses() {
-    return Stream.concat(
+    return Stream.of(
             producers.stream().flatMap(producer -> producer.getProcesses().stream()),
+            assigningWriters.stream().flatMap(writer -> writer.getProcesses().stream()),
             readers.stream().map(SinkReader::getProcess))
+        .flatMap(processes -> processes)
         .toList();
+  }
+
+  List<AssignedTimeWriter> getAssigningWriters() {
+    return assigningWriters;
+  }
+
+  /** Starts a declared and an undeclared name of {@link SimulatedPipeline#ARRIVALS}. */
+  void startAssigningWriters() {
+    for (int index = 0; index < 2; index++) {
+      assigningWriters.add(new AssignedTimeWriter(simulation, cluster, index));
+      assigningWriters.getLast().startProcess();
+    }
   }
 
   long getEventTimeMillis() {
@@ -169,6 +184,7 @@ final class Workload {
   /** Ends the stream of every producer, restarting those that were lost. */
   void finishInputs() {
     isGenerating = false;
+    assigningWriters.forEach(AssignedTimeWriter::stopGenerating);
     for (ProducerHost producer : producers) {
       producer.getInput().generateSeal(SealMap.CLOSED);
       producer.startIfStopped();
