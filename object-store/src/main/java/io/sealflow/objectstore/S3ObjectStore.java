@@ -56,23 +56,33 @@ final class S3ObjectStore extends BlockingObjectStore {
 
   @Override
   boolean writeObject(String key, ByteBuffer contents, boolean isExclusive) {
-    PutObjectRequest request =
+    PutObjectRequest.Builder request =
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(keyPrefix + key)
-            .checksumCRC32C(computeChecksum(contents))
-            .ifNoneMatch(isExclusive ? "*" : null)
-            .build();
+            .checksumCRC32C(computeChecksum(contents));
+    if (isExclusive) {
+      // MinIO closes the connection after status 412 without announcing that. If it were pooled,
+      // a later request would fail on it, and so would each retry that finds another such one.
+      request.ifNoneMatch("*").overrideConfiguration(call -> call.putHeader("Connection", "close"));
+    }
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteBufferStream(contents.slice()),
             contents.remaining(),
             "application/octet-stream");
     try {
-      getClient().putObject(request, body);
+      getClient().putObject(request.build(), body);
       return true;
     } catch (S3Exception failure) {
       if (isExclusive && failure.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+        return false;
+      }
+      throw failure;
+    } catch (SdkClientException failure) {
+      // A server that refuses before it has read the body resets the connection, which can discard
+      // its status 412.
+      if (isExclusive && listObjects(key).stream().map(ObjectInfo::key).anyMatch(key::equals)) {
         return false;
       }
       throw failure;

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +99,17 @@ class ObjectStoreTest {
                 .toList();
         assertThat(winners).containsExactly(await(store.get(key)));
       }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200_000, 1_000_000})
+    void refusedCreatesFailNoRequest(int sizeBytes) {
+      await(store.put("key", encodeText("first")));
+      IntStream.range(0, 400)
+          .mapToObj(_ -> ByteBuffer.allocate(sizeBytes))
+          .gather(Gatherers.windowFixed(16))
+          .flatMap(all -> all.stream().map(each -> store.create("key", each)).toList().stream())
+          .forEach(result -> assertThat(await(result)).isFalse());
     }
 
     @Test
