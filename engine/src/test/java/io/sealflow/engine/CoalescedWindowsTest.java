@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -18,7 +19,6 @@ import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
@@ -57,14 +57,14 @@ class CoalescedWindowsTest {
     final PartitionTable table;
     final NamedTable named;
     final Disk disk = TestDisks.createDisk();
-    final MemoryBudget budget;
+    final NodeBudget budget;
     final StateCache cache;
     long reportedBytes;
 
     TableFixture(boolean coalescesWindows, long limitBytes) {
       table = new PartitionTable(SCHEMA.fields(), new int[] {1, 2}, coalescesWindows, layout);
       named = new NamedTable("state", table, layout);
-      budget = new MemoryBudget(limitBytes);
+      budget = new NodeBudget(limitBytes);
       cache = TestTables.createCache(List.of(named), disk, budget);
     }
 
@@ -227,7 +227,7 @@ class CoalescedWindowsTest {
           .subList(from, from + BATCH_ROW_COUNT)
           .forEach(time -> builder.addRow(List.of(0L, time, time)));
       fixture.countRows(builder.build());
-      assertThat(fixture.budget.isWindowHeapFull()).isFalse();
+      assertThat(fixture.budget.isStatePoolFull()).isFalse();
     }
     assertThat(fixture.table.getPartitionCount()).isEqualTo(times.size());
   }
@@ -254,7 +254,7 @@ class CoalescedWindowsTest {
               .flatMap(index -> LongStream.of(1000 * index, index % 7, index))
               .toArray());
       fixture.pipeline.drain();
-      assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
+      assertThat(fixture.pipeline.getMemoryBudget().isStatePoolFull()).isFalse();
     }
     fixture.pipeline.seal(source, SealMap.ofAllKeys(500L * rowCount));
     fixture.pipeline.drain();
@@ -281,7 +281,7 @@ class CoalescedWindowsTest {
         sinks: [results]
         """
             .formatted(type);
-    MemoryBudget budget = new MemoryBudget(2 * LIMIT_BYTES);
+    NodeBudget budget = new NodeBudget(2 * LIMIT_BYTES);
     AtomicInteger emittedCount = new AtomicInteger();
     StageEngine.Context context =
         new StageEngine.Context(
@@ -299,7 +299,7 @@ class CoalescedWindowsTest {
       engine.beginStep(
           new SealStep(1, List.of(new SealStep.SourceAdvance(0, SealMap.FULL, 0, List.of()))));
       while (!engine.continueStep()) {
-        assertThat(budget.isWindowHeapFull()).isFalse();
+        assertThat(budget.isStatePoolFull()).isFalse();
       }
     }
     assertThat(emittedCount).hasValue(rowCount);
@@ -395,7 +395,7 @@ class CoalescedWindowsTest {
     Batch rows = Batch.of(times.length, createTimeColumn(times), Column.of(FieldType.INT64, times));
     StageEngine.Context context =
         new StageEngine.Context(
-            (_, _) -> {}, TestDisks.createDisk(), new MemoryBudget(LIMIT_BYTES));
+            (_, _) -> {}, TestDisks.createDisk(), new NodeBudget(LIMIT_BYTES));
     try (StageEngine engine =
         new PipelineCompiler()
             .compile(Bundles.create(text, Map.of("combine", "false")))

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -11,7 +12,6 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
-import io.sealflow.protocol.engine.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +26,7 @@ class LaneBufferTest {
   private static final List<FieldType> TYPES =
       List.of(FieldType.INT64, FieldType.TIMESTAMP, FieldType.STRING);
 
-  private final MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
+  private final NodeBudget budget = new NodeBudget(Long.MAX_VALUE);
   private final LaneBuffer buffer =
       new LaneBuffer(
           TYPES, List.of(Field.of("key", FieldType.INT64)), new int[] {0}, budget.openAccount());

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -15,7 +16,6 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
@@ -155,12 +155,10 @@ class LargePartitionCloseTest {
         "type: aggregate, input: events, by: [key, hour], compute: {text: max(text)}";
     CompiledPipeline pipeline = compilePipeline(definition);
     long limitBytes = 8 << 20;
-    MemoryBudget budget = new MemoryBudget(limitBytes);
+    NodeBudget budget = new NodeBudget(limitBytes);
     int[] rowCount = {0};
     StageEngine.Emitter emitter = (_, rows) -> rowCount[0] += rows.rowCount();
     List<StageEngine> engines = new ArrayList<>();
-    // The state of other shards makes the windows spill, and is freed before the step.
-    budget.addWindowState(3 * limitBytes);
     for (int count = 0; count < 5; count++) {
       engines.add(
           pipeline.createEngine(
@@ -168,11 +166,10 @@ class LargePartitionCloseTest {
       addPartitions(pipeline, engines.getLast());
       engines.getLast().beginStep(FINAL_STEP);
     }
-    budget.addWindowState(-3 * limitBytes);
 
     for (List<StageEngine> running = new ArrayList<>(engines); !running.isEmpty(); ) {
       running.removeIf(StageEngine::continueStep);
-      assertThat(budget.isWindowHeapFull()).isFalse();
+      assertThat(budget.isStatePoolFull()).isFalse();
     }
 
     engines.forEach(StageEngine::close);
@@ -194,7 +191,7 @@ class LargePartitionCloseTest {
             entries
                 .computeIfAbsent(output, _ -> new ArrayList<>())
                 .add(ByteBuffer.wrap(BatchCodec.encode(rows)));
-    MemoryBudget budget = new MemoryBudget(limitBytes);
+    NodeBudget budget = new NodeBudget(limitBytes);
     try (StageEngine engine =
         pipeline.createEngine(
             0, 0, new StageEngine.Context(emitter, TestDisks.createDisk(), budget))) {

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -16,7 +17,6 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.seal.KeyRange;
@@ -53,16 +53,16 @@ class OversizedWindowTest {
     final Disk directory = TestDisks.createDisk();
     final PartitionTable table;
     final NamedTable named;
-    final MemoryBudget budget;
+    final NodeBudget budget;
     final StateCache cache;
     long reportedBytes;
     long maxBytes;
 
     TableFixture(long limitBytes) {
-      this(new MemoryBudget(limitBytes), new StateLayout());
+      this(new NodeBudget(limitBytes), new StateLayout());
     }
 
-    TableFixture(MemoryBudget budget, StateLayout layout) {
+    TableFixture(NodeBudget budget, StateLayout layout) {
       table = new PartitionTable(SCHEMA.fields(), new int[] {2}, layout);
       named = new NamedTable("state", table, layout);
       this.budget = budget;
@@ -170,7 +170,7 @@ class OversizedWindowTest {
   void closeOfLargePartitionsNeedsBoundedMemory(boolean isStateRetained) {
     StateLayout layout = new StateLayout();
     int object = layout.addObject("text", Codec.STRING);
-    TableFixture fixture = new TableFixture(new MemoryBudget(LIMIT_BYTES), layout);
+    TableFixture fixture = new TableFixture(new NodeBudget(LIMIT_BYTES), layout);
     for (long merchant = 0; merchant < 2500; merchant++) {
       BatchBuilder key = new BatchBuilder(SCHEMA);
       key.addRow(List.of("card", merchant, 0L));
@@ -199,7 +199,7 @@ class OversizedWindowTest {
 
   @Test
   void concurrentClosesShareTheMemoryLimit() {
-    MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
+    NodeBudget budget = new NodeBudget(LIMIT_BYTES);
     List<TableFixture> fixtures =
         LongStream.range(0, 20).mapToObj(_ -> new TableFixture(budget, new StateLayout())).toList();
     for (long merchant = 0; merchant < 100; merchant++) {
@@ -234,7 +234,7 @@ class OversizedWindowTest {
   @ParameterizedTest
   @CsvSource({"12, 18000, 16777216", "100, 1000, 4194304"})
   void windowsOfManyShardsShareTheMemoryLimit(int shardCount, int keyCount, long limitBytes) {
-    MemoryBudget budget = new MemoryBudget(limitBytes);
+    NodeBudget budget = new NodeBudget(limitBytes);
     budget.openAccount().addUsage(limitBytes / 2);
     List<TableFixture> fixtures =
         Stream.generate(() -> new TableFixture(budget, new StateLayout()))
@@ -299,7 +299,7 @@ class OversizedWindowTest {
             storedLayout);
     Slots storedSlots = stored.table().findOrInsert(key);
     storedSlots.getWords(0)[storedSlots.getOffset(0) + storedWord] = 7;
-    MemoryBudget budget = new MemoryBudget(1);
+    NodeBudget budget = new NodeBudget(1);
 
     try (StateCache cache = TestTables.createCache(sharers, TestDisks.createDisk(), budget)) {
       cache.evictExcess();

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -15,7 +16,6 @@ import io.sealflow.operators.state.TableSnapshot;
 import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +41,7 @@ class SpilledWindowRestoreTest {
     }
     NamedTable restored = createTable(1);
     BlockRestorer restorer = restored.createRestorer(stored.describe());
-    MemoryBudget budget = new MemoryBudget(1);
+    NodeBudget budget = new NodeBudget(1);
     Batch absentKeys = createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT);
 
     try (StateCache cache =
@@ -70,7 +70,7 @@ class SpilledWindowRestoreTest {
     for (long key = 0; key < keyCount; key++) {
       named.table().findOrInsert(createKey(key));
     }
-    MemoryBudget budget = new MemoryBudget(1);
+    NodeBudget budget = new NodeBudget(1);
     try (StateCache cache =
         TestTables.createCache(List.of(named), TestDisks.createDisk(), budget)) {
       named.table().find(createKey(-1).gather(new int[KEY_COUNT], 0, KEY_COUNT));
@@ -98,7 +98,7 @@ class SpilledWindowRestoreTest {
     for (long key = 0; key < keyCount; key++) {
       named.table().findOrInsert(createKey(key)).setObject(0, textObject, createText.apply(key));
     }
-    MemoryBudget budget = new MemoryBudget(1);
+    NodeBudget budget = new NodeBudget(1);
     NamedTable restored = createTable(1);
     TestTables.createCache(List.of(restored), TestDisks.createDisk(), budget);
     Disk directory = TestDisks.createDisk();

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -17,7 +18,6 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
@@ -118,14 +118,14 @@ class StoredStateTest {
   void restoreOnAnotherThreadStaysWithinItsReservation() throws IOException {
     CompiledPipeline pipeline = compileDistinct();
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-    try (StageEngine source = createEngine(pipeline, new MemoryBudget(Long.MAX_VALUE))) {
+    try (StageEngine source = createEngine(pipeline, new NodeBudget(Long.MAX_VALUE))) {
       for (long from = 0; from < 1_000_000; from += 1000) {
         acceptKeys(source, from);
       }
       source.flush();
       source.writeSnapshot(new DataOutputStream(snapshot)).complete();
     }
-    MemoryBudget budget = new MemoryBudget(32 << 20);
+    NodeBudget budget = new NodeBudget(32 << 20);
     StageEngine target = createEngine(pipeline, budget);
     SlicedIo restore =
         target.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
@@ -149,7 +149,7 @@ class StoredStateTest {
   void splitCountsItsPartitionsExactlyAfterAHandoverHasWrittenThem(int shardCount)
       throws IOException {
     Disk directory = TestDisks.createDisk();
-    MemoryBudget budget = new MemoryBudget(32 << 20);
+    NodeBudget budget = new NodeBudget(32 << 20);
     NamedTable parent = createTable();
     StateCache cache = TestTables.createCache(List.of(parent), directory, budget);
     Batch keys =
@@ -185,7 +185,7 @@ class StoredStateTest {
   void cacheThatShrinksAfterEvictionsInPlaceKeepsEveryPartition(int reusedSlotCount) {
     MemoryPool pool = new MemoryPool(4 << 20);
     NamedTable named = createTable();
-    MemoryBudget budget = new MemoryBudget(pool, 4 << 20, () -> Long.MAX_VALUE);
+    NodeBudget budget = new NodeBudget(pool, 4 << 20, () -> Long.MAX_VALUE);
     StateCache cache = TestTables.createCache(List.of(named), TestDisks.createDisk(), budget);
     Random random = new Random(1);
     long keyCount = 0;
@@ -229,7 +229,7 @@ class StoredStateTest {
                 new StageEngine.Context(
                     (_, rows) -> outputCount[0] += rows.rowCount(),
                     TestDisks.createDisk(),
-                    new MemoryBudget(LIMIT_BYTES),
+                    new NodeBudget(LIMIT_BYTES),
                     CallbackPolicy.UNLIMITED,
                     new StateExecutors(
                         Runnable::run, Runnable::run, reads::add, new MemoryPool(0))));
@@ -262,7 +262,7 @@ class StoredStateTest {
         1);
   }
 
-  private static StageEngine createEngine(CompiledPipeline pipeline, MemoryBudget budget) {
+  private static StageEngine createEngine(CompiledPipeline pipeline, NodeBudget budget) {
     return pipeline.createEngine(
         0, 0, new StageEngine.Context((_, _) -> {}, TestDisks.createDisk(), budget));
   }
@@ -281,7 +281,7 @@ class StoredStateTest {
     NamedTable target =
         new NamedTable("state", new PartitionTable(fields, new int[0], layout), layout);
     Disk directory = TestDisks.createDisk();
-    MemoryBudget budget = new MemoryBudget(32 << 20);
+    NodeBudget budget = new NodeBudget(32 << 20);
     StateCache cache = TestTables.createCache(List.of(source), directory, budget);
     TestTables.createCache(List.of(target), TestDisks.createDisk(), budget);
     Batch keys =

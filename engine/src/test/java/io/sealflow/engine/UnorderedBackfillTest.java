@@ -45,7 +45,7 @@ class UnorderedBackfillTest {
         }
         fixture.append("events", values.build().toArray());
         fixture.pipeline.drain();
-        assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
+        assertThat(fixture.pipeline.getMemoryBudget().isStatePoolFull()).isFalse();
       }
     }
     fixture.pipeline.finish();

@@ -1,5 +1,6 @@
 package io.sealflow.engine;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -49,7 +50,7 @@ class WindowStateLimitTest {
     }
     assertThat(fixture.pipeline.getSpillFileCount()).isPositive();
     for (long second = 1; second <= SECOND_COUNT / 2; second++) {
-      assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
+      assertThat(fixture.pipeline.getMemoryBudget().isStatePoolFull()).isFalse();
       fixture.pipeline.seal("events", SealMap.ofAllKeys(1000 * second));
       fixture.pipeline.drain();
     }
@@ -83,7 +84,7 @@ class WindowStateLimitTest {
       for (int pass = 0; pass < 2; pass++) {
         for (long second = 0; second < SECOND_COUNT; second++) {
           appendKeys(fixture, 1000 * second + pass);
-          assertThat(fixture.pipeline.getMemoryBudget().isWindowHeapFull()).isFalse();
+          assertThat(fixture.pipeline.getMemoryBudget().isStatePoolFull()).isFalse();
         }
       }
     }
@@ -108,7 +109,7 @@ sinks: [results]
     new PipelineCompiler()
         .compile(Bundles.create(text, Map.of()))
         .createEngine(
-            0, 0, new StageEngine.Context((_, _) -> {}, directory, new MemoryBudget(LIMIT_BYTES)))
+            0, 0, new StageEngine.Context((_, _) -> {}, directory, new NodeBudget(LIMIT_BYTES)))
         .close();
     assertThat(directory.listNames()).containsExactly(name);
   }
@@ -183,7 +184,7 @@ sinks: [results]
 
   @Test
   void releasedRowsCountUntilTheyHaveBeenRead() {
-    MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
+    NodeBudget budget = new NodeBudget(LIMIT_BYTES);
     RowOrder order = new RowOrder(List.of(new RowOrder.Key(0, false)));
     RowBuffer buffer =
         new RowBuffer(order, ClosedRegion.ofAllRows(false), TestDisks.createDisk(), budget);
@@ -226,7 +227,7 @@ sinks: [results]
 
   @Test
   void backlogOfOneBufferLeavesOthersTheirUnspillableRows() {
-    MemoryBudget budget = new MemoryBudget(1000);
+    NodeBudget budget = new NodeBudget(1000);
     MemoryBudget.Account lagging = budget.openAccount();
     MemoryBudget.Account current = budget.openAccount();
     budget.addUsage(600);

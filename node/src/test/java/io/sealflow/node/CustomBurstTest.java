@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -9,7 +10,6 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,7 +51,7 @@ class CustomBurstTest extends PoisonFixture {
         new StageEngine.Context(
             (_, rows) -> emittedCount.addAndGet(rows.rowCount()),
             getWorkers().getFirst().getContext().disk(),
-            new MemoryBudget(64 << 20));
+            new NodeBudget(64 << 20));
     try (StageEngine engine =
         new PipelineCompiler()
             .compile(createBundle(Placement.NONE, PoisonJars.LARGE_BURST_RELEASE))

@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
@@ -8,7 +9,6 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.Hashes;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.engine.StateStatistics;
@@ -58,7 +58,7 @@ public final class StoredStateBenchmark {
     StateExecutors executors =
         StateExecutors.create(threads, new MemoryPool(cacheBytes / 5))
             .withListener(finishedTasks::release);
-    MemoryBudget budget = new MemoryBudget(cacheBytes * 4 / 5);
+    NodeBudget budget = new NodeBudget(cacheBytes * 4 / 5);
     engine =
         pipeline.createEngine(
             0,

@@ -74,9 +74,6 @@ final class InputLimit {
     isSwitchPoint = program.switchPoint() != null;
     settledComponents =
         isSwitchPoint ? ShardProgram.findCustomComponents(context, program.pipeline()) : List.of();
-    if (isSwitchPoint) {
-      checkpointer.ignoreMemoryLimit();
-    }
     awaitsCheckpoint = isSwitchPoint || poisonBoundary != null;
     if (awaitsCheckpoint) {
       requestedLimit = isSwitchPoint ? program.switchPoint() : poisonBoundary;

@@ -1,12 +1,13 @@
 package io.sealflow.worker;
 
+import io.sealflow.store.budget.NodeBudget;
+import io.sealflow.worker.checkpoint.CheckpointPermits;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -14,7 +15,6 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
@@ -63,7 +63,7 @@ final class ShardReplica
   private final ShardContext context;
   private final int maxPendingRows;
   private final long unmatchedRowLimit;
-  private final MemoryBudget memoryBudget;
+  private final NodeBudget memoryBudget;
   private final WorkerMemory.Buffers buffers;
   private final Disk directory;
   private final BooleanSupplier hasSpillSpace;
@@ -184,6 +184,7 @@ final class ShardReplica
   @Override
   public boolean processInput() {
     unmatchedLogRows.forEach(UnmatchedLogRows::throwIfCorrupt);
+    buffers.windows().setBytes(engine.getWindowStateBytes());
     boolean isAtBoundary = isAtBoundary();
     if (isAtBoundary) {
       committedInput.onBoundary();
@@ -276,7 +277,7 @@ final class ShardReplica
   private boolean lacksSpillSpace() {
     return memoryBudget.isExhausted(
             directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR)
-        || (!steps.isRunning() && memoryBudget.awaitsWindowSpill(directory));
+        || (!steps.isRunning() && memoryBudget.awaitsEvictionSpace(directory));
   }
 
   private boolean processInput(@Nullable Frontier limit) {
@@ -444,7 +445,7 @@ final class ShardReplica
   }
 
   @Override
-  public MemoryReservation getCheckpointMemory() {
+  public CheckpointPermits.Permit getCheckpointPermit() {
     return buffers.checkpoint();
   }
 

@@ -1,6 +1,8 @@
 package io.sealflow.worker;
 
-import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.store.budget.NodeBudget;
+import io.sealflow.worker.checkpoint.CheckpointPermits;
+import io.sealflow.worker.input.WindowStateLimit;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import java.util.function.LongSupplier;
@@ -16,8 +18,9 @@ import java.util.function.LongSupplier;
  */
 record WorkerMemory(
     MemoryPool pool,
-    MemoryBudget budget,
-    MemoryPool checkpoints,
+    NodeBudget budget,
+    WindowStateLimit windowLimit,
+    CheckpointPermits checkpoints,
     MemoryPool spareReadAhead,
     MemoryPool writeBuffers) {
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
@@ -31,11 +34,12 @@ record WorkerMemory(
 
   private static final int STATE_MARGIN_BYTES = 32 << 20;
 
-  /** What one replica holds outside its engine. */
-  record Buffers(MemoryReservation readAhead, MemoryReservation checkpoint) {
+  /** What one replica reserves outside its engine. */
+  record Buffers(MemoryReservation readAhead, CheckpointPermits.Permit checkpoint, MemoryReservation windows) {
     void close() {
       readAhead.close();
-      checkpoint.close();
+      checkpoint.release();
+      windows.close();
     }
   }
 
@@ -51,9 +55,10 @@ record WorkerMemory(
     MemoryPool pool = new MemoryPool((long) (POOL_FACTOR * (double) memoryBudgetBytes));
     return new WorkerMemory(
         pool,
-        new MemoryBudget(
+        new NodeBudget(
             pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
-        pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes)),
+        new WindowStateLimit(memoryBudgetBytes),
+ new CheckpointPermits(pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes))),
         pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (WRITE_BUFFER_FACTOR * (double) memoryBudgetBytes)));
   }

@@ -51,7 +51,7 @@ record WorkerResources(
   WorkerMemory.Buffers reserveBuffers(ShardContext shard) {
     MemoryReservation readAhead = memory.pool().openReservation();
     readAhead.setBytes((long) settings.getFeedWindowBytes(shard) * shard.getStage().feeds().size());
-    return new WorkerMemory.Buffers(readAhead, memory.checkpoints().openReservation());
+    return new WorkerMemory.Buffers(readAhead, memory.checkpoints().createPermit(), memory.windowLimit().openReservation());
   }
 
   /** Creates the engine of {@code shard}. A table's is no part of the pipeline's code. */
@@ -79,6 +79,7 @@ record WorkerResources(
               start,
               windowBytes,
               memory.budget(),
+              memory.windowLimit(),
               hasSpillSpace,
               emittedRowCount);
       case ORDER ->

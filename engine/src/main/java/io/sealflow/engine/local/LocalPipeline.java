@@ -1,11 +1,11 @@
 package io.sealflow.engine.local;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateStatistics;
@@ -56,7 +56,7 @@ public final class LocalPipeline {
   private final Topology topology;
   private final Settings settings;
   private final Random random;
-  private final MemoryBudget budget;
+  private final NodeBudget budget;
   private final List<LocalLogs> replicaLogs = new ArrayList<>();
   private final List<Shard> shards = new ArrayList<>();
   private final List<LocalReader> readers = new ArrayList<>();
@@ -68,7 +68,7 @@ public final class LocalPipeline {
     this.settings = settings;
     topology = pipeline.getTopology();
     random = new Random(settings.seed());
-    budget = new MemoryBudget(settings.memoryLimitBytes());
+    budget = new NodeBudget(settings.memoryLimitBytes());
     for (int replica = 0; replica < settings.replicaCount(); replica++) {
       replicaLogs.add(new LocalLogs(pipeline));
     }
@@ -254,7 +254,7 @@ public final class LocalPipeline {
     return names;
   }
 
-  public MemoryBudget getMemoryBudget() {
+  public NodeBudget getMemoryBudget() {
     return budget;
   }
 

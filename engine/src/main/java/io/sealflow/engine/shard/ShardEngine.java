@@ -70,12 +70,9 @@ public final class ShardEngine implements StageEngine {
   /** In the ordered modes, joins the rows of small entries into batches. */
   private final @Nullable Rebatcher orderedRows;
 
-  private final MemoryBudget budget;
   private final StateCache cache;
   private final ScratchStore scratchStore;
   private final CallbackQueue callbackQueue;
-  private long reportedStateBytes;
-  private long reportedSpilledBytes;
   private int orderedShuffle;
   private int nextPhase;
   private SlicedTask work = SlicedTask.DONE;
@@ -84,7 +81,7 @@ public final class ShardEngine implements StageEngine {
       Plan plan, int stageIndex, int shard, Context context, OlderSnapshots olderSnapshots) {
     this.olderSnapshots = olderSnapshots;
     this.plan = plan;
-    budget = context.memoryBudget();
+    MemoryBudget budget = context.memoryBudget();
     stage = plan.topology().stages().get(stageIndex);
     StagePlan stagePlan = plan.stages().get(stageIndex);
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
@@ -255,7 +252,7 @@ public final class ShardEngine implements StageEngine {
     addAction(outputs::flush);
     addAction(this::freeLanesAtEnd);
     addAction(() -> runners.forEach(TaskRunner::retainClosedWindows));
-    addAction(this::reportWindowState);
+    addAction(this::evictExcess);
   }
 
   /** Lanes are empty once every source has ended, and their arrays will not be used again. */
@@ -295,7 +292,7 @@ public final class ShardEngine implements StageEngine {
       }
       orderedRows.add(rows);
     }
-    measureWindowState();
+    cache.updateReservation();
   }
 
   @Override
@@ -349,7 +346,7 @@ public final class ShardEngine implements StageEngine {
       work = callbackQueue.wrapTask(phases.get(nextPhase++).get());
     }
     // Other shards may run before the next call, and must not count a loaded window as free memory.
-    measureWindowState();
+    cache.updateReservation();
     return false;
   }
 
@@ -358,7 +355,7 @@ public final class ShardEngine implements StageEngine {
     callbackQueue.enableQueueing();
     callbackQueue.applyAllRows();
     callbackQueue.getPrefetchQueue().setEnabled(false);
-    return new ShardSettlement(runners, inputs, callbackQueue, components, this::reportWindowState);
+    return new ShardSettlement(runners, inputs, callbackQueue, components, this::evictExcess);
   }
 
   @Override
@@ -391,7 +388,7 @@ public final class ShardEngine implements StageEngine {
             if (!isDetachable()) {
               cache.coalesceWindows();
               runners.forEach(TaskRunner::retainClosedWindows);
-              reportWindowState();
+              evictExcess();
               maxStateBytes = cache.reserveRestoreBytes();
             }
             return restore.proceed();
@@ -402,7 +399,7 @@ public final class ShardEngine implements StageEngine {
             return restore.isDetachable() && cache.estimateBytes() <= maxStateBytes;
           }
         };
-    return reported.andThen(() -> SlicedIo.of(this::reportWindowState));
+    return reported.andThen(() -> SlicedIo.of(this::evictExcess));
   }
 
   @Override
@@ -421,7 +418,7 @@ public final class ShardEngine implements StageEngine {
   @Override
   public boolean maintainState() {
     boolean hasWork = cache.maintainState();
-    measureWindowState();
+    cache.updateReservation();
     return hasWork;
   }
 
@@ -470,7 +467,7 @@ public final class ShardEngine implements StageEngine {
   public long getWindowStateBytes() {
     long byteCount = 0;
     for (TaskRunner runner : runners) {
-      byteCount += runner.getWindowStateBytes() + runner.getSpilledWindowBytes();
+      byteCount += runner.getWindowStateBytes();
     }
     return byteCount;
   }
@@ -491,14 +488,13 @@ public final class ShardEngine implements StageEngine {
 
   @Override
   public void close() {
-    reportWindowState(0, 0);
     cache.close();
     scratchStore.close();
     inputs.closeUnspillableRows();
     getBuffers().forEach(RowBuffer::close);
   }
 
-  private void reportWindowState() {
+  private void evictExcess() {
     evictState(false);
   }
 
@@ -509,23 +505,6 @@ public final class ShardEngine implements StageEngine {
       cache.splitOversizedRanges();
     }
     cache.evictExcess();
-    measureWindowState();
-  }
-
-  private void measureWindowState() {
-    cache.updateReservation();
-    long spilledBytes = 0;
-    for (TaskRunner runner : runners) {
-      spilledBytes += runner.getSpilledWindowBytes();
-    }
-    reportWindowState(getWindowStateBytes(), spilledBytes);
-  }
-
-  private void reportWindowState(long byteCount, long spilledBytes) {
-    budget.addSpilledWindowState(spilledBytes - reportedSpilledBytes);
-    reportedSpilledBytes = spilledBytes;
-    budget.addWindowState(byteCount - reportedStateBytes);
-    reportedStateBytes = byteCount;
   }
 
   private Stream<HeldOutputBuffer> getHeldOutputs() {

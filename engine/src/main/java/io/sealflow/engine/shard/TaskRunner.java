@@ -386,15 +386,7 @@ final class TaskRunner {
   long getWindowStateBytes() {
     long byteCount = 0;
     for (PartitionTable table : windowTables) {
-      byteCount += table.estimateBytes();
-    }
-    return byteCount;
-  }
-
-  long getSpilledWindowBytes() {
-    long byteCount = 0;
-    for (PartitionTable table : windowTables) {
-      byteCount += table.getSpilledBytes();
+      byteCount += table.estimateBytes() + table.getSpilledBytes();
     }
     return byteCount;
   }

@@ -1,5 +1,6 @@
 package io.sealflow.engine.buffer;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +15,6 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.time.TimeMapping;
@@ -44,7 +44,7 @@ class RowBufferTest {
   @ValueSource(longs = {1, 100_000, Long.MAX_VALUE})
   void releasesClosedRowsOnceInOrder(long limitBytes) {
     Random random = new Random(limitBytes);
-    MemoryBudget budget = new MemoryBudget(limitBytes);
+    NodeBudget budget = new NodeBudget(limitBytes);
     RowBuffer buffer = createBuffer(ORDER, budget);
     List<List<Object>> open = new ArrayList<>();
     for (long time = 0; time < 800; time += 100) {
@@ -77,7 +77,7 @@ class RowBufferTest {
     Random random = new Random(limitBytes);
     RowBuffer buffer =
         createBuffer(
-            new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(limitBytes));
+            new RowOrder(List.of(new RowOrder.Key(0, false))), new NodeBudget(limitBytes));
     int length = 100_000;
     for (long time : random.longs(0, 1 << 30).distinct().limit(200).toArray()) {
       buffer.add(
@@ -106,7 +106,7 @@ class RowBufferTest {
   @Test
   void reportsTiesThatContinueInTheNextSlice() {
     RowOrder byTime = new RowOrder(List.of(new RowOrder.Key(0, false)));
-    RowBuffer buffer = createBuffer(byTime, new MemoryBudget(300_000));
+    RowBuffer buffer = createBuffer(byTime, new NodeBudget(300_000));
     Random random = new Random(1);
     for (int count = 0; count < 100; count++) {
       buffer.add(RandomBatches.createBatch(random, 1000, 0, 4));
@@ -139,7 +139,7 @@ class RowBufferTest {
   void releasesRowsOfOneTimestampInSmallSlices(long idCount) {
     RowOrder byTimeAndId =
         new RowOrder(List.of(new RowOrder.Key(0, false), new RowOrder.Key(1, false)));
-    RowBuffer buffer = createBuffer(byTimeAndId, new MemoryBudget(300_000));
+    RowBuffer buffer = createBuffer(byTimeAndId, new NodeBudget(300_000));
     long[] ids = new Random(1).longs(100_000, 0, idCount).toArray();
     for (int from = 0; from < ids.length; from += 1000) {
       buffer.add(
@@ -178,7 +178,7 @@ class RowBufferTest {
             byLaneAndTime,
             closeBefore(SealMap.OPEN),
             countingDisk,
-            new MemoryBudget(Long.MAX_VALUE));
+            new NodeBudget(Long.MAX_VALUE));
     buffer.expectLanes();
     int laneCount = 16;
     int rowCount = laneCount * 3000;
@@ -211,7 +211,7 @@ class RowBufferTest {
     int runCount = 300;
     int rowsPerRun = 250;
     RowBuffer buffer =
-        createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new MemoryBudget(1 << 20));
+        createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new NodeBudget(1 << 20));
     for (int run = 0; run < runCount; run++) {
       BatchBuilder rows = new BatchBuilder(List.of(FieldType.TIMESTAMP, FieldType.STRING));
       for (long row = 0; row < rowsPerRun; row++) {
@@ -243,7 +243,7 @@ class RowBufferTest {
 
   @Test
   void spillsLargestBufferOfSharedBudget() {
-    MemoryBudget budget = new MemoryBudget(85_000);
+    NodeBudget budget = new NodeBudget(85_000);
     RowBuffer large = createBuffer(ORDER, budget);
     RowBuffer small = createBuffer(ORDER, budget);
     large.add(RandomBatches.createBatch(new Random(1), 2000, 0, 10));
@@ -257,7 +257,7 @@ class RowBufferTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 9})
   void spillBetweenSlicesDoesNotAffectSnapshot(int sliceCount) {
-    MemoryBudget budget = new MemoryBudget(Long.MAX_VALUE);
+    NodeBudget budget = new NodeBudget(Long.MAX_VALUE);
     RowBuffer buffer = createBuffer(ORDER, budget);
     Random random = new Random(1);
     for (int count = 0; count < 10; count++) {
@@ -282,7 +282,7 @@ class RowBufferTest {
 
   @Test
   void refusesRowOfClosedRegion() {
-    RowBuffer buffer = createBuffer(ORDER, new MemoryBudget(Long.MAX_VALUE));
+    RowBuffer buffer = createBuffer(ORDER, new NodeBudget(Long.MAX_VALUE));
     readSlices(buffer.release(closeBefore(5)));
 
     assertThatThrownBy(() -> buffer.add(RandomBatches.createBatch(new Random(1), 100, 4, 10)))
@@ -291,7 +291,7 @@ class RowBufferTest {
 
   @Test
   void detectsCorruptSpillFile() {
-    RowBuffer buffer = createBuffer(ORDER, new MemoryBudget(1));
+    RowBuffer buffer = createBuffer(ORDER, new NodeBudget(1));
     buffer.add(RandomBatches.createBatch(new Random(1), 100, 0, 10));
     node.getDisk().corrupt(buffer.getSpillFiles().getFirst(), 50);
 
@@ -299,7 +299,7 @@ class RowBufferTest {
         .isInstanceOf(CorruptFileException.class);
   }
 
-  private RowBuffer createBuffer(RowOrder order, MemoryBudget budget) {
+  private RowBuffer createBuffer(RowOrder order, NodeBudget budget) {
     return new RowBuffer(order, closeBefore(SealMap.OPEN), node.getContext().disk(), budget);
   }
 

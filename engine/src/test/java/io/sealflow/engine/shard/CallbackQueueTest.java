@@ -1,5 +1,6 @@
 package io.sealflow.engine.shard;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -9,7 +10,6 @@ import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StateExecutors;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ class CallbackQueueTest {
             new PrefetchQueue(
                 new StateCache(
                     TestDisks.createDisk(),
-                    new MemoryBudget(Long.MAX_VALUE),
+                    new NodeBudget(Long.MAX_VALUE),
                     StateExecutors.INLINE)));
     queue.enableQueueing();
     long[] reusedIds = new long[100];

@@ -1,10 +1,10 @@
 package io.sealflow.engine.snapshot;
 
+import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.engine.TestDisks;
 import io.sealflow.operators.state.StateCache;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StateExecutors;
@@ -37,7 +37,7 @@ class SnapshotFormatTest {
             List.of(() -> contents),
             List.of(),
             new StateCache(
-                TestDisks.createDisk(), new MemoryBudget(Long.MAX_VALUE), StateExecutors.INLINE),
+                TestDisks.createDisk(), new NodeBudget(Long.MAX_VALUE), StateExecutors.INLINE),
             new DataOutputStream(bytes))
         .complete();
     var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));

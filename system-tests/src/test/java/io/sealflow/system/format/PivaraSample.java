@@ -1,5 +1,6 @@
 package io.sealflow.system.format;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.Field;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
@@ -9,7 +10,6 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.NodeRole;
@@ -95,7 +95,7 @@ final class PivaraSample {
   private void runStage(int stageIndex) throws IOException {
     Stage stage = topology.stages().get(stageIndex);
     Disk disk = new Simulation(1).addNode(1, NodeRole.WORKER, _ -> {}).getContext().disk();
-    var context = new StageEngine.Context((_, _) -> {}, disk, new MemoryBudget(Long.MAX_VALUE));
+    var context = new StageEngine.Context((_, _) -> {}, disk, new NodeBudget(Long.MAX_VALUE));
     try (StageEngine engine = pipeline.createEngine(stageIndex, 0, context)) {
       for (int feed : stage.feeds()) {
         LogGroup origin = topology.feeds().get(feed).origin();

@@ -1,5 +1,6 @@
 package io.sealflow.testkit.plan;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
@@ -11,7 +12,6 @@ import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
@@ -211,7 +211,7 @@ public final class EngineBenchmark {
               new StageEngine.Context(
                   (_, rows) -> outputRowCount += rows.rowCount(),
                   node.getContext().disk(),
-                  new MemoryBudget(Long.MAX_VALUE));
+                  new NodeBudget(Long.MAX_VALUE));
           List<StageEngine> shards = new ArrayList<>();
           for (int shard = 0; shard < topology.stages().get(stage).shardCount(); shard++) {
             shards.add(pipeline.createEngine(stage, shard, context));

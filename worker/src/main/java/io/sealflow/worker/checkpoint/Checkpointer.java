@@ -3,7 +3,6 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -32,12 +31,6 @@ public final class Checkpointer {
   private static final int IDLE_TICKS = 5;
   private static final int CLEANUP_TICKS = 6;
 
-  /** The buffers of a state file, its block encoders and one block. */
-  private static final long SNAPSHOT_BUFFER_BYTES = 2 << 20;
-
-  /** A smaller pool still admits this many snapshots, so that a paused replica delays no other. */
-  private static final int MIN_CONCURRENT_SNAPSHOT_COUNT = 4;
-
   /** A running replica. */
   public interface Target {
     /** Starts to settle {@code components}. The replica processes no input meanwhile. */
@@ -59,8 +52,8 @@ public final class Checkpointer {
 
     long getReceivedBytes();
 
-    /** Returns a reservation that ends with the replica. */
-    MemoryReservation getCheckpointMemory();
+    /** Returns a permit that is released with the replica. */
+    CheckpointPermits.Permit getCheckpointPermit();
   }
 
   private record Candidate(Manifest manifest, BooleanSupplier commitBarrier) {}
@@ -113,7 +106,6 @@ public final class Checkpointer {
    */
   private boolean isInheritedStateDue;
 
-  private boolean ignoresMemoryLimit;
 
   private boolean isRequested;
   private long startedCount;
@@ -195,6 +187,7 @@ public final class Checkpointer {
             && (isScheduled || (isRequested && getRequestDelayNanos() == 0))
             && hasChanged();
 
+    target.getCheckpointPermit().onTick(isDue);
     isRequested = false;
 
     dueComponents = List.of();
@@ -206,7 +199,7 @@ public final class Checkpointer {
    */
   public boolean onBoundary() {
     // A checkpoint without memory becomes due again at the next tick.
-    isDue = isInheritedStateDue || (isDue && (ignoresMemoryLimit || hasSnapshotMemory()));
+    isDue = isInheritedStateDue || (isDue && target.getCheckpointPermit().tryAcquire());
     isInheritedStateDue = false;
 
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
@@ -217,7 +210,7 @@ public final class Checkpointer {
               .toList());
     }
     if (isDue && settlement == null) {
-      target.getCheckpointMemory().setBytes(getSnapshotBufferBytes());
+      target.getCheckpointPermit().acquire();
       settlement = new PendingSettlement(target.settleState(dueComponents), dueComponents);
     }
     isDue = false;
@@ -271,14 +264,6 @@ public final class Checkpointer {
     return !isPausing && target.getEngine().maintainState();
   }
 
-  /**
-   * Lets checkpoints exceed their pool. A shard that waits for one to reach a corrected jar could
-   * otherwise lose the pool to the running shards at every tick.
-   */
-  public void ignoreMemoryLimit() {
-    ignoresMemoryLimit = true;
-  }
-
   /** Takes the next checkpoint early, if that costs little, because a peer waits to copy it. */
   public void requestCheckpoint() {
     isRequested = true;
@@ -327,16 +312,6 @@ public final class Checkpointer {
     }
   }
 
-  private boolean hasSnapshotMemory() {
-    return getSnapshotBufferBytes() <= target.getCheckpointMemory().getPool().getOwnFreeBytes();
-  }
-
-  private long getSnapshotBufferBytes() {
-    return Math.min(
-        SNAPSHOT_BUFFER_BYTES,
-        target.getCheckpointMemory().getPool().getCapacityBytes() / MIN_CONCURRENT_SNAPSHOT_COUNT);
-  }
-
   private boolean hasChanged() {
     return store.getManifest() == null
         || !checkpointedFrontier.hasReached(target.getFrontier())
@@ -352,7 +327,7 @@ public final class Checkpointer {
       pauseNanos = snapshotNanos;
     }
     if (isComplete) {
-      target.getCheckpointMemory().close();
+      target.getCheckpointPermit().release();
       snapshot = null;
       schedule.recordCheckpoint(snapshotNanos, target.getReceivedBytes());
       finishSnapshot(current);

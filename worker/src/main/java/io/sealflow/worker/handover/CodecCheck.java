@@ -1,8 +1,8 @@
 package io.sealflow.worker.handover;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.metadata.Deployment;
@@ -92,6 +92,6 @@ public final class CodecCheck {
             context.id().stage(),
             context.getKeyRange().shard(),
             new StageEngine.Context(
-                (_, _) -> {}, store.getDirectory(), new MemoryBudget(Long.MAX_VALUE)));
+                (_, _) -> {}, store.getDirectory(), new NodeBudget(Long.MAX_VALUE)));
   }
 }

@@ -1,9 +1,9 @@
 package io.sealflow.worker.input;
 
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
-import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
@@ -49,7 +49,8 @@ public final class UnorderedDriver implements InputDriver {
   private final StepRunner steps;
 
   private final BooleanSupplier hasSpillSpace;
-  private final MemoryBudget memoryBudget;
+  private final NodeBudget memoryBudget;
+  private final WindowStateLimit windowLimit;
   private final boolean isSealed;
   private final boolean hasUnboundedFanOut;
   private final LongSupplier emittedRowCount;
@@ -79,11 +80,13 @@ public final class UnorderedDriver implements InputDriver {
       StepRunner steps,
       Frontier start,
       int windowBytes,
-      MemoryBudget memoryBudget,
+      NodeBudget memoryBudget,
+      WindowStateLimit windowLimit,
       BooleanSupplier hasSpillSpace,
       LongSupplier emittedRowCount) {
     this.emittedRowCount = emittedRowCount;
     this.memoryBudget = memoryBudget;
+    this.windowLimit = windowLimit;
     this.context = context;
     this.engine = engine;
     this.steps = steps;
@@ -244,7 +247,7 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private boolean isHeapFull() {
-    return memoryBudget.isWindowHeapFull()
+    return memoryBudget.isStatePoolFull()
         && engine.getWindowStateBytes() > MIN_BLOCKING_STATE_BYTES;
   }
 
@@ -314,7 +317,7 @@ public final class UnorderedDriver implements InputDriver {
     boolean hasStep = steps.getNextStep() != null;
     boolean isExhausted =
         context.readsSteps()
-            && memoryBudget.isWindowStateExhausted(engine.getWindowStateBytes())
+            && windowLimit.isExhausted(engine.getWindowStateBytes())
             && getReceivedBytes() >= admittedBytesEnd;
     boolean isJournalFull =
         isExhausted

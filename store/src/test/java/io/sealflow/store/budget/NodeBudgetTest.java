@@ -1,11 +1,12 @@
-package io.sealflow.protocol.engine;
+package io.sealflow.store.budget;
 
+import io.sealflow.protocol.engine.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.Disk;
 import org.junit.jupiter.api.Test;
 
-class MemoryBudgetTest {
+class NodeBudgetTest {
   private static final long BUFFER_BYTES = 200;
 
   /** Counts bytes that it has no rows for, as after an exception in the middle of a change. */
@@ -33,7 +34,7 @@ class MemoryBudgetTest {
 
   @Test
   void stopsSpillingWhenASpillReleasesNothing() {
-    MemoryBudget budget = new MemoryBudget(BUFFER_BYTES / 2);
+    NodeBudget budget = new NodeBudget(BUFFER_BYTES / 2);
     FailedBuffer buffer = new FailedBuffer();
     budget.register(buffer);
     budget.addUsage(BUFFER_BYTES);
