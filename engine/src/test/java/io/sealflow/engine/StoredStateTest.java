@@ -204,6 +204,28 @@ class StoredStateTest {
     assertThat(visitedCount[0]).isEqualTo(keyCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {16 << 20, 400 << 20})
+  void reservationCoversTheHeapOfATableThatGrowsAndShrinks(int poolBytes) {
+    MemoryPool pool = new MemoryPool(poolBytes);
+    NamedTable named = createTable();
+    NodeBudget budget = new NodeBudget(pool, poolBytes, () -> Long.MAX_VALUE);
+    Random random = new Random(1);
+    try (StateCache cache = TestTables.createCache(List.of(named), TestDisks.createDisk(), budget);
+        MemoryReservation otherUse = pool.openReservation()) {
+      for (int round = 0; round < 120; round++) {
+        otherUse.setBytes(poolBytes - (round < 80 ? 16 << 20 : 8 << 20));
+        for (int chunk = 0; chunk < 8; chunk++) {
+          insertKeys(named, random, Slots.CHUNK_ROW_COUNT);
+        }
+        cache.evictExcess();
+
+        assertThat(ReachableArrays.measureBytes(named.table()))
+            .isLessThan(budget.getStatePool().getReservedBytes() + (256 << 10));
+      }
+    }
+  }
+
   private static int insertKeys(NamedTable named, Random random, int count) {
     named
         .table()

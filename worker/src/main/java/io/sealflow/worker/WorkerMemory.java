@@ -25,7 +25,8 @@ record WorkerMemory(
     MemoryPool writeBuffers) {
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
   // rest of the heap is for output logs, transient batches and the garbage collector.
-  private static final double POOL_FACTOR = 2.25;
+  private static final double MIN_POOL_FACTOR = 1.75;
+  private static final double MAX_POOL_FACTOR = 2.25;
   private static final double MIN_STATE_FACTOR = 1.25;
   private static final double MAX_STATE_FACTOR = 1.75;
   private static final double CHECKPOINT_FACTOR = 0.25;
@@ -34,6 +35,9 @@ record WorkerMemory(
 
   private static final int STATE_MARGIN_BYTES = 32 << 20;
 
+  /** Libraries, metadata, arenas, and the batches of one call of an engine. */
+  private static final int UNPOOLED_BYTES = 24 << 20;
+
   /** What one replica reserves outside its engine. */
   record Buffers(MemoryReservation readAhead, CheckpointPermits.Permit checkpoint, MemoryReservation windows) {
     void close() {
@@ -41,6 +45,13 @@ record WorkerMemory(
       checkpoint.release();
       windows.close();
     }
+  }
+
+  /** The old generation of a small heap holds three budgets, and needs a sixth of that free. */
+  private static long getPoolBytes(long memoryBudgetBytes) {
+    double budgetBytes = (double) memoryBudgetBytes;
+    return (long)
+        Math.clamp(2.5 * budgetBytes - UNPOOLED_BYTES, MIN_POOL_FACTOR * budgetBytes, MAX_POOL_FACTOR * budgetBytes);
   }
 
   /** What is outside the pool hardly grows with the heap, so a larger one caches a larger share. */
@@ -52,7 +63,7 @@ record WorkerMemory(
   }
 
   static WorkerMemory create(long memoryBudgetBytes, LongSupplier spillSpaceBytes) {
-    MemoryPool pool = new MemoryPool((long) (POOL_FACTOR * (double) memoryBudgetBytes));
+    MemoryPool pool = new MemoryPool(getPoolBytes(memoryBudgetBytes));
     return new WorkerMemory(
         pool,
         new NodeBudget(

@@ -15,8 +15,12 @@ public final class ArrayArena {
   public static final ArrayArena HEAP = new ArrayArena(0);
 
   private static final int SIZE_CLASS_COUNT = 17;
-  private static final long MAX_RETAINED_LONG_BYTES = 32 << 20;
-  private static final long MAX_RETAINED_INT_BYTES = 8 << 20;
+
+  /** No memory pool counts an arena, so it shrinks with a small heap. */
+  private static final long MAX_RETAINED_LONG_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  private static final long MAX_RETAINED_INT_BYTES = MAX_RETAINED_LONG_BYTES / 4;
   private static final int CACHED_CONSTANT_COUNT = 16;
 
   private final int maxLength;

@@ -53,7 +53,6 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private record Chunk(Run.Range open, long[] minimums, long byteCount, KeyStatistics keys) {}
 
   private final RowOrder order;
-  private final RadixSorter sorter = new RadixSorter();
   private final ArrayPool pool = new ArrayPool();
 
   /** Batches of removed chunks, which the current release may still read. */
@@ -102,7 +101,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   /** Adds {@code rows} of {@code batch}, which must be open. Reorders the array. */
   public void add(Batch batch, int[] rows) {
     if (rows.length > 0) {
-      sorter.sort(batch, rows, order);
+      RadixSorter.sortRows(batch, rows, order);
       Chunk chunk = createChunk(batch, rows, new KeyStatistics());
       region.requireOpen(chunk.open().batch(), chunk.minimums());
       chunks.add(chunk);
@@ -142,6 +141,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         }
       }
       long partBytes = spilledRuns.isEmpty() ? 0 : budget.getMergeBytesPerRun();
+      addRetiredBytes(spilledRuns.size() * Math.clamp(partBytes, SpilledRun.MIN_PART_BYTES, SpilledRun.BLOCK_BYTES));
       for (SpilledRun run : spilledRuns) {
         KeyStatistics keys = getKeys(run);
         Predicate<long[]> mayClose = minimums -> keys.mayClose(advance, minimums);
@@ -189,7 +189,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     }
     Batch batch = builder.build();
     int[] rowsByKey = Batches.getRange(0, batch.rowCount());
-    sorter.sort(
+    RadixSorter.sortRows(
         batch,
         rowsByKey,
         new RowOrder(keyColumns.stream().map(column -> new RowOrder.Key(column, false)).toList()));
@@ -199,7 +199,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
       KeyStatistics keys = new KeyStatistics(keyColumns);
       keys.includeRows(part);
       int[] rows = Batches.getRange(0, part.rowCount());
-      sorter.sort(part, rows, order);
+      RadixSorter.sortRows(part, rows, order);
       chunks.add(createChunk(part, rows, keys));
     }
   }
@@ -270,9 +270,14 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     retiredBytes = 0;
   }
 
+  /** Adds heap that the current release holds until its end. */
+  private void addRetiredBytes(long byteCount) {
+    retiredBytes += byteCount;
+    budget.addReleasedBytes(byteCount);
+  }
+
   private void retireChunk(Chunk chunk) {
-    retiredBytes += chunk.byteCount();
-    budget.addReleasedBytes(chunk.byteCount());
+    addRetiredBytes(chunk.byteCount());
     retiredBatches.add(chunk.open().batch());
     addMemory(-chunk.byteCount());
   }

@@ -60,16 +60,16 @@ final class Run {
         : Math.min(end, position + stride) - 1;
   }
 
-  /** Takes the rest of the current block. */
-  Range takeBlock() {
-    return takeUntil(end);
+  /** Returns the rest of the current block. */
+  Range getBlockRest() {
+    return new Range(block, position, end);
   }
 
   /**
-   * Takes the rows of the current block that are not above {@code boundRow} of {@code bound}. It
-   * takes at most {@code stride} rows; any others equal the bound.
+   * Returns the rows of the current block that are not above {@code boundRow} of {@code bound}. It
+   * returns at most {@code stride} rows; any others equal the bound.
    */
-  Range takeUpTo(RowOrder order, Batch bound, int boundRow, int stride) {
+  Range findRowsUpTo(RowOrder order, Batch bound, int boundRow, int stride) {
     int low = position;
     int high = Math.min(end, position + stride);
     // Most runs have either nothing or less than a stride below the bound. Probing there first
@@ -82,16 +82,15 @@ final class Run {
       }
       probe = Math.min((low + high) >>> 1, low + stride);
     }
-    return takeUntil(low);
+    return new Range(block, position, low);
   }
 
   int getPosition() {
     return position;
   }
 
-  private Range takeUntil(int row) {
-    Range taken = new Range(block, position, row);
-    position = row;
-    return taken;
+  /** Moves past {@code taken}, which must start at the position. */
+  void skipRange(Range taken) {
+    position = taken.to();
   }
 }

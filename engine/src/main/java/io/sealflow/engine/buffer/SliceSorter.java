@@ -12,7 +12,6 @@ import java.util.List;
 
 /** Concatenates and sorts ranges of rows, in arrays that it reuses and that fit the CPU cache. */
 final class SliceSorter {
-  private final RadixSorter sorter = new RadixSorter();
   private final List<long[]> columnValues = new ArrayList<>();
 
   /** Returns the rows of at least one range; valid until the next call. */
@@ -24,7 +23,7 @@ final class SliceSorter {
     }
     Batch batch = new Batch(rowCount, columns);
     int[] rows = Batches.getRange(0, rowCount);
-    return new SortedRows.Slice(batch, rows, sorter.sort(batch, rows, order));
+    return new SortedRows.Slice(batch, rows, RadixSorter.sortRows(batch, rows, order));
   }
 
   private Column concatenateColumn(List<Run.Range> ranges, int column, int rowCount) {

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class SortedRows {
   private static final int SLICE_ROW_COUNT = 6144;
 
+  /** Wide rows make slices shorter than {@link #SLICE_ROW_COUNT}. */
+  private static final int SLICE_VALUE_COUNT = 32 * SLICE_ROW_COUNT;
+
+  /** A slice has at most this multiple of its target size. */
+  private static final int MAX_SLICE_FACTOR = 2;
+
   /** With many runs, slices grow, so that each visit of a run takes several rows. */
   private static final int MIN_ROWS_PER_RUN = 8;
 
@@ -44,7 +50,6 @@ public final class SortedRows {
     this.onEnd = onEnd;
     this.order = order;
     this.runs = runs;
-    stride = getTargetRowCount() / Math.max(1, runs.size());
   }
 
   /** Returns the next slice, or null at the end. */
@@ -96,11 +101,33 @@ public final class SortedRows {
   }
 
   private int getTargetRowCount() {
-    return Math.max(SLICE_ROW_COUNT, MIN_ROWS_PER_RUN * runs.size());
+    int columnCount = Math.max(1, runs.getFirst().getBlock().columns().size());
+    return Math.max(
+        Math.min(SLICE_ROW_COUNT, SLICE_VALUE_COUNT / columnCount), MIN_ROWS_PER_RUN * runs.size());
   }
 
-  /** Takes all rows up to the least row that is {@code stride} rows ahead in any run. */
+  /**
+   * Takes the rows of the next slice. The stride is too long where runs begin to overlap, as it is
+   * at the end of each lane, and the slice would then grow with the number of runs.
+   */
   private List<Run.Range> takeRanges() {
+    int safeStride = getTargetRowCount() / runs.size();
+    stride = Math.max(stride, safeStride);
+    List<Run.Range> ranges = findRanges();
+    if (ranges.stream().mapToLong(Run.Range::getRowCount).sum()
+        > (long) MAX_SLICE_FACTOR * getTargetRowCount()) {
+      stride = safeStride;
+      ranges = findRanges();
+    }
+    for (int index = 0; index < runs.size(); index++) {
+      runs.get(index).skipRange(ranges.get(index));
+    }
+    ranges.removeIf(range -> range.getRowCount() == 0);
+    return ranges;
+  }
+
+  /** Finds each run's rows up to the least row that is {@code stride} rows ahead in any run. */
+  private List<Run.Range> findRanges() {
     Batch bound = null;
     int boundRow = 0;
     for (Run run : runs) {
@@ -112,11 +139,7 @@ public final class SortedRows {
     }
     List<Run.Range> ranges = new ArrayList<>();
     for (Run run : runs) {
-      Run.Range range =
-          bound == null ? run.takeBlock() : run.takeUpTo(order, bound, boundRow, stride);
-      if (range.getRowCount() > 0) {
-        ranges.add(range);
-      }
+      ranges.add(bound == null ? run.getBlockRest() : run.findRowsUpTo(order, bound, boundRow, stride));
     }
     return ranges;
   }

@@ -28,7 +28,7 @@ public record SpilledRun(String fileName, List<Block> blocks) {
   private static final int BLOCK_ROW_COUNT = 2048;
 
   /** The size, as by {@link BatchSizes}, at which a block ends. */
-  private static final long BLOCK_BYTES = 256 << 10;
+  static final long BLOCK_BYTES = 256 << 10;
 
   /** About the heap that the list of a run's blocks takes in any case. */
   static final long MIN_PART_BYTES = 16 << 10;

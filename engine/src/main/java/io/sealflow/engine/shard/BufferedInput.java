@@ -52,13 +52,19 @@ final class BufferedInput {
   private final Map<String, SealMap> sources;
   private final @Nullable PreSortBuffer preSortBuffer;
   private final StageEngine.Context context;
+
+  /** Follows each part, because the state of a lane can be many times the size of its rows. */
+  private final Runnable evictState;
+
   private @Nullable TieSorter tieSorter;
 
   BufferedInput(
       List<Member> members,
       Layout shuffleLayout,
       Map<String, SealMap> sources,
-      StageEngine.Context context) {
+      StageEngine.Context context,
+      Runnable evictState) {
+    this.evictState = evictState;
     this.members = members;
     this.context = context;
     this.sources = sources;
@@ -230,12 +236,13 @@ final class BufferedInput {
     for (int from = 0; from < rows.length; from += partRowCount) {
       for (Reader reader : readers) {
         if (hasOwnOrders) {
-          new RadixSorter().sort(slice.batch(), rows, reader.order());
+          RadixSorter.sortRows(slice.batch(), rows, reader.order());
         }
         reader
             .port()
             .deliver(slice.batch(), rows, from, Math.min(rows.length, from + partRowCount));
       }
+      evictState.run();
     }
   }
 

@@ -25,10 +25,15 @@ import java.util.function.Supplier;
  */
 final class SortedLanes implements PreSortBuffer {
   /**
-   * Bounds one call, which sorts and applies a lane. A larger lane sends all lanes through the
-   * buffer.
+   * Bounds the time and the heap of one call, which unpacks, sorts and applies a lane. A larger lane
+   * sends all lanes through the buffer.
    */
   private static final int MAX_LANE_ROW_COUNT = 1 << 18;
+
+  private static final int MIN_LANE_LIMIT_ROW_COUNT = 1 << 13;
+
+  /** The heap that a sort takes for each row. */
+  private static final int SORT_BYTES_PER_ROW = 32;
 
   /** Lanes with fewer rows are joined, because every batch has a fixed cost. */
   private static final int MIN_LANE_ROW_COUNT = 128;
@@ -43,7 +48,6 @@ final class SortedLanes implements PreSortBuffer {
   private final MemoryBudget.Account budget;
   private final Consumer<SortedRows.Slice> reader;
   private final Rebatcher movedRows;
-  private final RadixSorter sorter = new RadixSorter();
   private final ArrayArena constants = new ArrayArena();
 
   /** Creates the lanes in front of {@code buffer}, which is sorted by {@code order}. */
@@ -81,8 +85,11 @@ final class SortedLanes implements PreSortBuffer {
     if (lanes.hasLongStrings()) {
       moveAllRows();
     }
+    long rowBytes = SORT_BYTES_PER_ROW + (long) Long.BYTES * batch.columns().size();
+    int maxRowCount =
+        Math.clamp(budget.getMaxBatchBytes() / rowBytes, MIN_LANE_LIMIT_ROW_COUNT, MAX_LANE_ROW_COUNT);
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
-      if (lanes.getRowCount(lane) > MAX_LANE_ROW_COUNT) {
+      if (lanes.getRowCount(lane) > maxRowCount) {
         moveLane(lane);
       }
     }
@@ -122,7 +129,7 @@ final class SortedLanes implements PreSortBuffer {
       // The rows are all in one lane, so its number does not matter.
       Batch numbered = appendLane(batch, 0);
       reader.accept(
-          new SortedRows.Slice(numbered, closedRows, sorter.sort(numbered, closedRows, order)));
+          new SortedRows.Slice(numbered, closedRows, RadixSorter.sortRows(numbered, closedRows, order)));
     }
   }
 

@@ -92,7 +92,7 @@ final class StageInputs {
       targets.addFirst(foldedLanes.getLast()::acceptRows);
     }
     for (List<Member> members : sharing.values()) {
-      bufferedInputs.add(new BufferedInput(members, layout, sources, context));
+      bufferedInputs.add(new BufferedInput(members, layout, sources, context, evictState));
       // A buffer copies the batch before an operator's state evicts it from the CPU cache.
       targets.addFirst(
           RemovedFieldMask.createRoute(recordVersions, bufferedInputs.getLast(), layout));

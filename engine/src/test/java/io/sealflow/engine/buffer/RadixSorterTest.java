@@ -16,7 +16,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RadixSorterTest {
-  private final RadixSorter sorter = new RadixSorter();
 
   @Test
   void sortsLikeReferenceComparator() {
@@ -34,7 +33,7 @@ class RadixSorterTest {
       expected.sort(RandomBatches.createComparator(order));
 
       int[] rows = Batches.getRange(0, rowCount);
-      boolean hasTies = sorter.sort(batch, rows, order);
+      boolean hasTies = RadixSorter.sortRows(batch, rows, order);
 
       Batch actual = batch.gather(rows, 0, rowCount);
       assertThat(RandomBatches.getRows(actual)).as("seed %d", seed).isEqualTo(expected);
@@ -53,7 +52,7 @@ class RadixSorterTest {
     Batch batch = Batch.of(values.length, Column.of(FieldType.INT64, values));
 
     int[] rows = Batches.getRange(0, values.length);
-    sorter.sort(batch, rows, new RowOrder(List.of(new RowOrder.Key(0, false))));
+    RadixSorter.sortRows(batch, rows, new RowOrder(List.of(new RowOrder.Key(0, false))));
 
     assertThat(batch.gather(rows, 0, rows.length).getColumn(0).values())
         .isSorted()

@@ -281,6 +281,25 @@ class RowBufferTest {
   }
 
   @Test
+  void slicesStaySmallWhereRunsBeginToOverlap() {
+    RowBuffer buffer =
+        createBuffer(
+            new RowOrder(List.of(new RowOrder.Key(0, false))), new NodeBudget(Long.MAX_VALUE));
+    int rowCount = 8000;
+    // The first runs follow each other, so the merge takes ever more rows of each run.
+    for (long run = 0; run < 100; run++) {
+      long start = Math.min(run, 5) * rowCount;
+      long[] times = LongStream.range(start, start + rowCount).toArray();
+      buffer.add(Batch.of(rowCount, Column.of(FieldType.TIMESTAMP, times)));
+    }
+
+    List<Batch> slices = readSlices(buffer.release(closeBefore(100L * rowCount)));
+
+    assertThat(slices.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(100 * rowCount);
+    assertThat(slices.stream().map(Batch::rowCount)).allMatch(count -> count < 2 * rowCount);
+  }
+
+  @Test
   void refusesRowOfClosedRegion() {
     RowBuffer buffer = createBuffer(ORDER, new NodeBudget(Long.MAX_VALUE));
     readSlices(buffer.release(closeBefore(5)));

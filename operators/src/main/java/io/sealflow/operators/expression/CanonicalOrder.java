@@ -65,7 +65,7 @@ public final class CanonicalOrder {
     IntStream columns = IntStream.range(0, batch.columns().size());
     RowOrder order =
         new RowOrder(columns.mapToObj(index -> new RowOrder.Key(index, false)).toList());
-    new RadixSorter().sort(batch, rows, order);
+    RadixSorter.sortRows(batch, rows, order);
     return rows;
   }
 }

@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A most-significant-digit radix sort of row indexes. Keys with small ranges are packed into one
  * long, digits adapt to the range of each bucket, and later keys are read only for rows that tie.
- * An instance reuses its work arrays, which keeps them in the CPU cache.
+ * An instance reuses its work arrays, which keeps them in the CPU cache. Callers share that of their
+ * thread, so the arrays do not multiply with the buffers of a node.
  */
 public final class RadixSorter {
   private static final int INSERTION_SORT_LIMIT = 16;
   private static final int MAX_DIGIT_BITS = 17;
+
+  /** A larger sort gets arrays of its own. */
+  private static final int MAX_SHARED_ROW_COUNT = 1 << 16;
+
+  private static final ThreadLocal<RadixSorter> SHARED = ThreadLocal.withInitial(RadixSorter::new);
 
   private Batch batch = Batch.of(0);
   private List<RowOrder.Key> orderKeys = List.of();
@@ -27,8 +33,16 @@ public final class RadixSorter {
   private int[] bucketOffsets = {};
   private boolean hasTies;
 
+  RadixSorter() {}
+
   /** Sorts {@code rowsToSort}, indexes into {@code source}; returns whether any two rows tie. */
-  public boolean sort(Batch source, int[] rowsToSort, RowOrder order) {
+  public static boolean sortRows(Batch source, int[] rowsToSort, RowOrder order) {
+    RadixSorter sorter = rowsToSort.length > MAX_SHARED_ROW_COUNT ? new RadixSorter() : SHARED.get();
+    return sorter.sort(source, rowsToSort, order);
+  }
+
+  /** As {@link #sortRows}, which it may run within. */
+  boolean sort(Batch source, int[] rowsToSort, RowOrder order) {
     batch = source;
     rows = rowsToSort;
     orderKeys = order.keys();
@@ -43,6 +57,7 @@ public final class RadixSorter {
     }
     sortByKey(0, rows.length, 0);
     batch = Batch.of(0);
+    dictionaryRanks = new long[0][];
     return hasTies;
   }
 

@@ -28,6 +28,9 @@ final class CacheFlags {
   /** The bits that count the checkpoints since the last access, while the slot is dirty. */
   private static final int AGE_MASK = 0x07;
 
+  /** The flags of a few dozen small windows are a fixed cost of a table, like its work arrays. */
+  private static final int FIXED_BYTES = 48 << 10;
+
   /** The calls of {@link #countIdleRound}. */
   long visitCount;
 
@@ -35,6 +38,11 @@ final class CacheFlags {
   long cleanCount;
 
   private byte[] flags = {};
+
+  /** Returns the heap that has grown with the table. */
+  int getByteCount() {
+    return Math.max(0, flags.length - FIXED_BYTES);
+  }
 
   /** Resets the flags of a slot that gets a new partition. */
   void markAdded(int slot) {

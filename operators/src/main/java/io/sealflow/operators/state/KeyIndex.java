@@ -116,12 +116,14 @@ final class KeyIndex {
     }
   }
 
-  /** Adds {@code slot}, whose key has {@code hash} and is absent. */
-  void addSlot(SlotStore store, long hash, int slot) {
-    if (usedCount == MAX_ENTRIES_PER_BUCKET * bucketCount) {
+  /** Adds {@code slot}, whose key has {@code hash} and is absent. Returns whether that has replaced the buckets. */
+  boolean addSlot(SlotStore store, long hash, int slot) {
+    boolean isFull = usedCount == MAX_ENTRIES_PER_BUCKET * bucketCount;
+    if (isFull) {
       rebuild(store);
     }
     addEntry(hash, slot);
+    return isFull;
   }
 
   void removeSlot(long hash, int slot) {

@@ -316,7 +316,7 @@ public final class PartitionTable {
   public StateStatistics getStatistics() {
     StoredPartitions stored = store.stored;
     return new StateStatistics(
-        estimateCacheBytes(),
+        stored == null ? estimateCacheBytes() : stored.estimateHeapBytes(),
         stored == null ? 0 : stored.entries.getDiskBytes(),
         probeCount,
         stored == null ? 0 : stored.missCount);

@@ -27,7 +27,11 @@ final class SlotStore {
   private static final int MAX_PAGE_SLOT_COUNT = 1 << 9;
   private static final int INDEX_BYTES_PER_SLOT = 10;
   private static final long REFERENCE_BYTES = 4;
-  private static final int MAX_ARRAY_WORD_COUNT = 1 << 18;
+  static final int MAX_ARRAY_BYTES = 2 << 20;
+
+  /** No estimate counts the end of a recycled array, which is too short for a page. */
+  private static final int MIN_RECYCLED_PAGE_COUNT = 16;
+
   private static final long[] NO_PAGE = {};
 
   /** The words of a full page. */
@@ -54,16 +58,21 @@ final class SlotStore {
   /** The heap of the {@link DenseKeyCache}s of all windows. */
   long denseKeyBytes;
 
+  /** The heap of the {@link KeyIndex}es of all windows. */
+  long indexBytes;
+
+  /** Whether {@link #estimateOverheadBytes} has to allow for {@link #evictedSlotCount}. */
+  boolean evictsInPlace;
+
   /** The slots that {@link WindowTable#evictInPlace} has freed, and that have not been reused. */
   long evictedSlotCount;
 
   /**
-   * Whether new pages share arrays. A shared array stays in the heap while any of its pages is
-   * used.
+   * Bounds the arrays that new pages share; with 0, each has its own. A shared array stays in the
+   * heap while any of its pages is used.
    */
-  boolean sharesArrays = true;
+  int maxArrayBytes = MAX_ARRAY_BYTES;
 
-  private boolean reusesSharedArrays = true;
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -190,15 +199,16 @@ final class SlotStore {
     int pageWordCount = stride << pageShift;
     int count =
         Math.clamp(
-            (slotCount >> pageShift) / 4, 1, Math.max(1, MAX_ARRAY_WORD_COUNT / pageWordCount));
-    addSparePages(new long[(sharesArrays ? count : 1) * pageWordCount]);
+            (slotCount >> pageShift) / 4, 1, Math.max(1, maxArrayBytes / Long.BYTES / pageWordCount));
+    addSparePages(new long[count * pageWordCount]);
   }
 
   /**
    * Uses an outgrown {@code array} for later pages, unless a quarter of the table's size is spare.
    */
   void recycleArray(long[] array) {
-    if (sharesArrays && sparePages.size() < (slotCount >> pageShift) / 4) {
+    boolean isMostlyUsable = array.length >= MIN_RECYCLED_PAGE_COUNT * (stride << pageShift);
+    if (maxArrayBytes > 0 && isMostlyUsable && sparePages.size() < (slotCount >> pageShift) / 4) {
       addSparePages(array);
     }
   }
@@ -269,8 +279,7 @@ final class SlotStore {
     addObjectBytes(page, -pageObjectBytes[page]);
     opaqueCount -= pageOpaqueCounts[page];
     pageOpaqueCounts[page] = 0;
-    if (pageSlotCounts[page] > slotMask
-        && (reusesSharedArrays || pages[page].length == stride << pageShift)) {
+    if (pageSlotCounts[page] > slotMask) {
       sparePages.push(new Extent(pages[page], pageStarts[page]));
       newSpareCount++;
     }
@@ -290,6 +299,7 @@ final class SlotStore {
     }
     sparePages.clear();
     denseKeyBytes = 0;
+    indexBytes = 0;
     evictedSlotCount = 0;
   }
 
@@ -299,6 +309,17 @@ final class SlotStore {
         + objectBytes
         + denseKeyBytes
         + keyStrings.getByteCount();
+  }
+
+  /**
+   * Returns the heap beyond {@link #estimateBytes}. Slots that are evicted in place count at their
+   * limit, so that such an eviction lowers the sum of both.
+   */
+  long estimateOverheadBytes() {
+    return (long) Long.BYTES * sparePages.size() * (stride << pageShift)
+        + Math.max(0, indexBytes - INDEX_BYTES_PER_SLOT * slotCount)
+        + flags.getByteCount()
+        + estimateEvictedBytes(evictsInPlace ? slotCount / (WindowTable.MAX_EVICTED_SLOT_DIVISOR + 1) : 0);
   }
 
   /** Returns the part of {@link #estimateBytes} that a snapshot would write. */
@@ -368,15 +389,30 @@ final class SlotStore {
   }
 
   /**
-   * As {@link #dropSparePages}, after an eviction. If many stay, shared arrays are not used again,
-   * so that they become garbage once each lane has been rebuilt.
+   * Drops all spare pages. The used pages of their arrays get arrays of their own, so no {@link
+   * Slots} of the table may be in use.
    */
   void releaseSparePages() {
-    dropSparePages();
-    if (!sharesArrays && sparePages.size() > (slotCount >> pageShift) / 2) {
-      reusesSharedArrays = false;
-      sparePages.clear();
+    IdentityHashMap<long[], List<Integer>> pagesByArray = new IdentityHashMap<>();
+    sparePages.stream()
+        .filter(extent -> extent.array.length > stride << pageShift)
+        .forEach(extent -> pagesByArray.computeIfAbsent(extent.array, _ -> new ArrayList<>()));
+    sparePages.clear();
+    for (int page = 1; page < pageCount && !pagesByArray.isEmpty(); page++) {
+      List<Integer> neighbors = pagesByArray.get(pages[page]);
+      if (neighbors != null && Objects.requireNonNull(owners[page]).pinCount == 0) {
+        neighbors.add(page);
+      }
     }
+    // Each array must become garbage before the next is copied.
+    List<List<Integer>> groups = List.copyOf(pagesByArray.values());
+    pagesByArray.clear();
+    groups.forEach(group -> group.forEach(this::unsharePage));
+  }
+
+  private void unsharePage(int page) {
+    int start = pageStarts[page];
+    setPage(page, Arrays.copyOfRange(pages[page], start, start + (stride << pageShift)), 0, slotMask + 1);
   }
 
   long estimateSlotBytes(int slot) {

@@ -48,6 +48,9 @@ public final class StateCache implements AutoCloseable {
    */
   private static final int CONCURRENT_BATCH_DIVISOR = 8;
 
+  /** Beyond this many tables, their queues become smaller than a batch. */
+  private static final int QUEUES_PER_BATCH = 4;
+
   /** A smaller table is cheaper to copy into each checkpoint than to track and to keep in runs. */
   private static final long MIN_INCREMENTAL_TABLE_BYTES = 8 << 20;
 
@@ -57,11 +60,8 @@ public final class StateCache implements AutoCloseable {
   /** The heap of the partitions in one block of a snapshot. */
   private static final long MAX_RESTORED_SLICE_BYTES = 1 << 20;
 
-  /**
-   * Pages that share an array are faster, but a table that shrinks retains such arrays beyond its
-   * estimate. A heap with a smaller pool has no margin for that (journal/memory-pool.md).
-   */
-  private static final long MIN_SHARING_POOL_BYTES = 256 << 20;
+  /** A table grows by at most this share of the pool at a time. */
+  private static final int ARRAY_DIVISOR = 256;
 
   private final Disk directory;
   private final MemoryBudget budget;
@@ -102,7 +102,7 @@ public final class StateCache implements AutoCloseable {
   public long estimateBytes() {
     long byteCount = 0;
     for (StoredPartitions stored : tables) {
-      byteCount += stored.table.estimateCacheBytes();
+      byteCount += stored.estimateHeapBytes();
     }
     return byteCount;
   }
@@ -148,7 +148,7 @@ public final class StateCache implements AutoCloseable {
 
   /** Evicts only from {@code stored}, and only if that is not one of the smaller tables. */
   void evictExcess(StoredPartitions stored) {
-    if (stored.table.estimateCacheBytes() >= estimateBytes() / (2L * tables.size())) {
+    if (stored.estimateHeapBytes() >= estimateBytes() / (2L * tables.size())) {
       evictExcess(List.of(stored));
     }
   }
@@ -160,10 +160,12 @@ public final class StateCache implements AutoCloseable {
     if (evictedBytes == 0) {
       return false;
     }
+    candidates.forEach(stored -> stored.table.getStore().releaseSparePages());
     for (StoredPartitions stored : orderForEviction(candidates)) {
       long remainingBytes = estimateBytes() - (startBytes - evictedBytes);
       if (remainingBytes > 0) {
         new TableEvictor(stored).evictBytes(remainingBytes);
+        stored.table.getStore().releaseSparePages();
       }
     }
     updateReservation();
@@ -320,8 +322,8 @@ public final class StateCache implements AutoCloseable {
     return files.getFileNames();
   }
 
-  boolean allowsSharedArrays() {
-    return reservation.getPool().getCapacityBytes() >= MIN_SHARING_POOL_BYTES;
+  int getMaxArrayBytes() {
+    return (int) Math.min(SlotStore.MAX_ARRAY_BYTES, reservation.getPool().getCapacityBytes() / ARRAY_DIVISOR);
   }
 
   long getBatchBytes() {
@@ -329,6 +331,11 @@ public final class StateCache implements AutoCloseable {
     long divisor =
         Math.max(BATCH_DIVISOR, (long) CONCURRENT_BATCH_DIVISOR * pool.getReservationCount());
     return Math.clamp(pool.getCapacityBytes() / divisor, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+  }
+
+  /** Returns the heap that each table's {@link TimedKeyQueue} may take. */
+  long getQueueBytes() {
+    return Math.max(MIN_BATCH_BYTES, getBatchBytes() / Math.ceilDiv(tables.size(), QUEUES_PER_BATCH));
   }
 
   boolean hasDiskSpace(long byteCount) {

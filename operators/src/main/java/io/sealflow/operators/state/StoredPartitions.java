@@ -56,6 +56,9 @@ final class StoredPartitions {
    */
   long maxFirstWord = Long.MIN_VALUE;
 
+  /** The heap of the table's {@link TimedKeyQueue}s. */
+  long queueBytes;
+
   private CacheFlags flags;
   private final int[] hashColumns;
   private final WireWriter key = new WireWriter();
@@ -89,7 +92,7 @@ final class StoredPartitions {
     flags = table.getStore().flags;
     slotCodec = new SlotCodec(sharers);
     table.getStore().stored = this;
-    table.getStore().sharesArrays = cache.allowsSharedArrays();
+    table.getStore().maxArrayBytes = cache.getMaxArrayBytes();
     // The keys of the new slots may start with another field.
     maxFirstWord = entries.getRunCount() > 0 ? Long.MAX_VALUE : maxFirstWord;
   }
@@ -104,6 +107,11 @@ final class StoredPartitions {
       window.storedCountsByHash = new int[0];
       table.countUncached(window, partitionCount);
     }
+  }
+
+  /** Returns all of the table's heap, also the part that holds no partition. */
+  long estimateHeapBytes() {
+    return table.estimateCacheBytes() + table.getStore().estimateOverheadBytes() + queueBytes;
   }
 
   static int getBucket(long hash) {

@@ -47,7 +47,7 @@ final class TableEvictor {
       long windowBytes = window.estimateBytes();
       stored.partitionBytes = Math.max(1, windowBytes / window.getLiveCount());
       boolean isIdle = table.isIdle(window);
-      store.sharesArrays = false;
+      store.maxArrayBytes = 0;
       while (window.getLiveCount() > 0 && store.estimateBytes() > targetBytes) {
         if (!isIdle && window.canEvictInPlace()) {
           evictIdleSlots(window);
@@ -60,7 +60,6 @@ final class TableEvictor {
     stored.clockRoundCount +=
         (double) (flags.visitCount - startVisitCount) / store.getSlotNumberLimit();
     stored.flushWrites();
-    store.releaseSparePages();
   }
 
   /** The usual eviction of a full cache, which has to make room but not to shrink. */

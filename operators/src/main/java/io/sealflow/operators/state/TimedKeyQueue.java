@@ -55,11 +55,11 @@ public final class TimedKeyQueue {
             .put(writer.getBuffer(), 0, writer.size())
             .array();
     heap.add(entry);
-    heapBytes += ENTRY_OVERHEAD_BYTES + entry.length;
+    setHeapBytes(heapBytes + ENTRY_OVERHEAD_BYTES + entry.length);
     entryCount++;
     StoredPartitions stored = table.getStore().stored;
     if (stored != null
-        && heapBytes > stored.cache.getBatchBytes()
+        && heapBytes > stored.cache.getQueueBytes()
         && stored.cache.hasDiskSpace(heapBytes)) {
       flushHeap(stored.cache);
     }
@@ -82,7 +82,7 @@ public final class TimedKeyQueue {
             readTime(first),
             keyCodec.decodeKeys(List.of(Arrays.copyOfRange(first, Long.BYTES, first.length))));
     if (source == null) {
-      heapBytes -= ENTRY_OVERHEAD_BYTES + heap.remove().length;
+      setHeapBytes(heapBytes - ENTRY_OVERHEAD_BYTES - heap.remove().length);
     } else if (!source.cursor.moveNext()) {
       closeOverflow();
     }
@@ -92,9 +92,17 @@ public final class TimedKeyQueue {
 
   public void clear() {
     heap.clear();
-    heapBytes = 0;
+    setHeapBytes(0);
     entryCount = 0;
     closeOverflow();
+  }
+
+  private void setHeapBytes(long byteCount) {
+    StoredPartitions stored = table.getStore().stored;
+    if (stored != null) {
+      stored.queueBytes += byteCount - heapBytes;
+    }
+    heapBytes = byteCount;
   }
 
   private static long readTime(byte[] entry) {
@@ -116,7 +124,7 @@ public final class TimedKeyQueue {
         batch.putValue(writer, emptyValue);
       }
     }
-    heapBytes = 0;
+    setHeapBytes(0);
     store.writeBatch(batch);
     overflow = new Overflow(store, store.scanPrefix(new byte[0]));
     overflow.cursor.moveNext();

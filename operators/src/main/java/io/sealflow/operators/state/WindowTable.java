@@ -22,7 +22,7 @@ final class WindowTable {
   private static final int MAX_UNDIVIDED_PAGE_COUNT = Lanes.COUNT / 2;
 
   /** Bounds the heap that {@link #evictInPlace} declares free, as a share of the live slots. */
-  private static final int MAX_EVICTED_SLOT_DIVISOR = 6;
+  static final int MAX_EVICTED_SLOT_DIVISOR = 6;
 
   /** One {@link #advanceClock} covers at most this share of the pages. */
   private static final int MAX_CLOCK_STEP_DIVISOR = 32;
@@ -70,6 +70,9 @@ final class WindowTable {
 
   /** The sum of {@link KeyIndex#evictedCount}. */
   private int evictedCount;
+
+  /** This window's part of {@link SlotStore#indexBytes}. */
+  private long indexBytes;
 
   private @Nullable Map<SealKeyIndex.Owner, SealKeyIndex> sealKeyIndexes;
 
@@ -222,6 +225,7 @@ final class WindowTable {
 
   /** Frees clean {@code slots} for the next partitions of their lanes. No other slot moves. */
   void evictInPlace(int[] slots) {
+    store.evictsInPlace = true;
     long[] hashes = store.computeHashes(slots);
     prefetchBuckets(hashes, slots.length);
     for (int row = 0; row < slots.length; row++) {
@@ -283,6 +287,7 @@ final class WindowTable {
     indexes[lane] =
         KeyIndex.createFor(
             keptSlots.length == 0 ? 0 : Math.max(keptSlots.length, 3 * (oldSlots.length / 4)));
+    updateIndexBytes();
     sealKeyIndexes = null;
     liveCount -= oldSlots.length;
     copySlots(keptSlots);
@@ -342,6 +347,8 @@ final class WindowTable {
     evictedCount = 0;
     store.denseKeyBytes -= denseKeys.getByteCount();
     indexes = new KeyIndex[] {new KeyIndex()};
+    store.indexBytes -= indexBytes;
+    indexBytes = 0;
     denseKeys = new DenseKeyCache();
     sealKeyIndexes = null;
     pageCount = 0;
@@ -428,7 +435,9 @@ final class WindowTable {
       slot = index.nextSlot++;
       store.reserveSlot(slot);
     }
-    index.addSlot(store, hash, slot);
+    if (index.addSlot(store, hash, slot)) {
+      updateIndexBytes();
+    }
     store.flags.markAdded(slot);
     if (store.snapshot != null) {
       store.snapshot.excludeSlot(slot);
@@ -458,6 +467,16 @@ final class WindowTable {
       long hash = store.computeHash(slot);
       getIndex(hash).addSlot(store, hash, slot);
     }
+    updateIndexBytes();
+  }
+
+  private void updateIndexBytes() {
+    store.indexBytes -= indexBytes;
+    indexBytes = 0;
+    for (KeyIndex index : indexes) {
+      indexBytes += (long) Long.BYTES * index.buckets.length;
+    }
+    store.indexBytes += indexBytes;
   }
 
   /** Sizes the indexes of a window that has no partition yet for {@code partitionCount} of them. */
@@ -478,6 +497,7 @@ final class WindowTable {
     boolean isLarge = partitionCount > MAX_UNDIVIDED_PAGE_COUNT << store.pageShift;
     indexes = new KeyIndex[isLarge ? Lanes.COUNT : 1];
     Arrays.setAll(indexes, _ -> factory.apply(partitionCount / indexes.length));
+    updateIndexBytes();
   }
 
   /**

@@ -38,6 +38,9 @@ public interface MemoryBudget {
 
     /** Returns whether rows that a step could apply may stay. */
     boolean allowsIdleRows();
+
+    /** Returns the heap that one call may take to unpack and sort rows, without reporting it. */
+    long getMaxBatchBytes();
   }
 
   /** Returns the pool of the state that engines cache. */

@@ -42,6 +42,11 @@ public final class NodeBudget implements MemoryBudget {
     public boolean allowsIdleRows() {
       return unspillableBytes < limitBytes / 8;
     }
+
+    @Override
+    public long getMaxBatchBytes() {
+      return limitBytes / 16;
+    }
   }
 
   private final long limitBytes;
