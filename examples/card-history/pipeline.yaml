@@ -56,6 +56,6 @@ components:
     order_by: [event_time, event_id]
     release: prefix
     when: sum(amount_cents) >= 300000
-    select: {crossing_event_id: event_id, total_cents: sum(amount_cents)}
+    select: {crossing_event_id: event_id, event_time: event_time, total_cents: sum(amount_cents)}
 
 sinks: [hourly_totals, fraud_holds, card_profiles, card_limits]

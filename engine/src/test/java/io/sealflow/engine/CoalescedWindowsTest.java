@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -23,6 +22,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -394,8 +394,7 @@ class CoalescedWindowsTest {
     long[] times = LongStream.concat(createSparseTimes(), LongStream.range(0, 198_980)).toArray();
     Batch rows = Batch.of(times.length, createTimeColumn(times), Column.of(FieldType.INT64, times));
     StageEngine.Context context =
-        new StageEngine.Context(
-            (_, _) -> {}, TestDisks.createDisk(), new NodeBudget(LIMIT_BYTES));
+        new StageEngine.Context((_, _) -> {}, TestDisks.createDisk(), new NodeBudget(LIMIT_BYTES));
     try (StageEngine engine =
         new PipelineCompiler()
             .compile(Bundles.create(text, Map.of("combine", "false")))

@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -12,6 +11,7 @@ import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.store.budget.NodeBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

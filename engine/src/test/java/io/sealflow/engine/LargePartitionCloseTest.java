@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -20,6 +19,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.store.budget.NodeBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

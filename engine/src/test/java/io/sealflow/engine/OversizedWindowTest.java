@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -22,6 +21,7 @@ import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

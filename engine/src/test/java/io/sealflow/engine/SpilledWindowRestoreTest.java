@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Codec;
@@ -17,6 +16,7 @@ import io.sealflow.operators.state.TableSweep;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -27,6 +26,7 @@ import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.store.HashRange;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

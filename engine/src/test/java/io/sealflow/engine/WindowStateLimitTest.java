@@ -1,6 +1,5 @@
 package io.sealflow.engine;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -16,6 +15,7 @@ import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -11,6 +10,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.store.budget.NodeBudget;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;

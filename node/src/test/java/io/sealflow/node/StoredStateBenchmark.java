@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
@@ -14,6 +13,7 @@ import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,7 +1,5 @@
 package io.sealflow.worker;
 
-import io.sealflow.store.budget.NodeBudget;
-import io.sealflow.worker.checkpoint.CheckpointPermits;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -16,12 +14,14 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.topology.Stage;
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
 import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.arrival.ReadOnlyArrivalLog;
 import io.sealflow.worker.arrival.SpilledOutput;
 import io.sealflow.worker.arrival.UnmatchedLogRows;
+import io.sealflow.worker.checkpoint.CheckpointPermits;
 import io.sealflow.worker.computed.SpilledEntries;
 import io.sealflow.worker.handover.ReshardingParticipant;
 import io.sealflow.worker.input.InputDriver;

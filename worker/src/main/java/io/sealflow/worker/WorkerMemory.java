@@ -1,10 +1,10 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.memory.MemoryPool;
+import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.checkpoint.CheckpointPermits;
 import io.sealflow.worker.input.WindowStateLimit;
-import io.sealflow.protocol.memory.MemoryPool;
-import io.sealflow.protocol.memory.MemoryReservation;
 import java.util.function.LongSupplier;
 
 /**
@@ -39,7 +39,8 @@ record WorkerMemory(
   private static final int UNPOOLED_BYTES = 24 << 20;
 
   /** What one replica reserves outside its engine. */
-  record Buffers(MemoryReservation readAhead, CheckpointPermits.Permit checkpoint, MemoryReservation windows) {
+  record Buffers(
+      MemoryReservation readAhead, CheckpointPermits.Permit checkpoint, MemoryReservation windows) {
     void close() {
       readAhead.close();
       checkpoint.release();
@@ -51,7 +52,10 @@ record WorkerMemory(
   private static long getPoolBytes(long memoryBudgetBytes) {
     double budgetBytes = (double) memoryBudgetBytes;
     return (long)
-        Math.clamp(2.5 * budgetBytes - UNPOOLED_BYTES, MIN_POOL_FACTOR * budgetBytes, MAX_POOL_FACTOR * budgetBytes);
+        Math.clamp(
+            2.5 * budgetBytes - UNPOOLED_BYTES,
+            MIN_POOL_FACTOR * budgetBytes,
+            MAX_POOL_FACTOR * budgetBytes);
   }
 
   /** What is outside the pool hardly grows with the heap, so a larger one caches a larger share. */
@@ -66,10 +70,10 @@ record WorkerMemory(
     MemoryPool pool = new MemoryPool(getPoolBytes(memoryBudgetBytes));
     return new WorkerMemory(
         pool,
-        new NodeBudget(
-            pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
+        new NodeBudget(pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
         new WindowStateLimit(memoryBudgetBytes),
- new CheckpointPermits(pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes))),
+        new CheckpointPermits(
+            pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes))),
         pool.createChild((long) (SPARE_READ_AHEAD_FACTOR * (double) memoryBudgetBytes)),
         pool.createChild((long) (WRITE_BUFFER_FACTOR * (double) memoryBudgetBytes)));
   }

@@ -51,7 +51,8 @@ record WorkerResources(
   WorkerMemory.Buffers reserveBuffers(ShardContext shard) {
     MemoryReservation readAhead = memory.pool().openReservation();
     readAhead.setBytes((long) settings.getFeedWindowBytes(shard) * shard.getStage().feeds().size());
-    return new WorkerMemory.Buffers(readAhead, memory.checkpoints().createPermit(), memory.windowLimit().openReservation());
+    return new WorkerMemory.Buffers(
+        readAhead, memory.checkpoints().createPermit(), memory.windowLimit().openReservation());
   }
 
   /** Creates the engine of {@code shard}. A table's is no part of the pipeline's code. */

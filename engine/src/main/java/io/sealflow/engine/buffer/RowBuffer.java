@@ -141,7 +141,9 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
         }
       }
       long partBytes = spilledRuns.isEmpty() ? 0 : budget.getMergeBytesPerRun();
-      addRetiredBytes(spilledRuns.size() * Math.clamp(partBytes, SpilledRun.MIN_PART_BYTES, SpilledRun.BLOCK_BYTES));
+      addRetiredBytes(
+          spilledRuns.size()
+              * Math.clamp(partBytes, SpilledRun.MIN_PART_BYTES, SpilledRun.BLOCK_BYTES));
       for (SpilledRun run : spilledRuns) {
         KeyStatistics keys = getKeys(run);
         Predicate<long[]> mayClose = minimums -> keys.mayClose(advance, minimums);

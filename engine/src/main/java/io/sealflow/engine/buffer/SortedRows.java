@@ -139,7 +139,8 @@ public final class SortedRows {
     }
     List<Run.Range> ranges = new ArrayList<>();
     for (Run run : runs) {
-      ranges.add(bound == null ? run.getBlockRest() : run.findRowsUpTo(order, bound, boundRow, stride));
+      ranges.add(
+          bound == null ? run.getBlockRest() : run.findRowsUpTo(order, bound, boundRow, stride));
     }
     return ranges;
   }

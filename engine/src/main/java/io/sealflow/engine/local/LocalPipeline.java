@@ -1,6 +1,5 @@
 package io.sealflow.engine.local;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Timestamps;
@@ -21,6 +20,7 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

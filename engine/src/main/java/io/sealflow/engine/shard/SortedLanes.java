@@ -25,8 +25,8 @@ import java.util.function.Supplier;
  */
 final class SortedLanes implements PreSortBuffer {
   /**
-   * Bounds the time and the heap of one call, which unpacks, sorts and applies a lane. A larger lane
-   * sends all lanes through the buffer.
+   * Bounds the time and the heap of one call, which unpacks, sorts and applies a lane. A larger
+   * lane sends all lanes through the buffer.
    */
   private static final int MAX_LANE_ROW_COUNT = 1 << 18;
 
@@ -87,7 +87,8 @@ final class SortedLanes implements PreSortBuffer {
     }
     long rowBytes = SORT_BYTES_PER_ROW + (long) Long.BYTES * batch.columns().size();
     int maxRowCount =
-        Math.clamp(budget.getMaxBatchBytes() / rowBytes, MIN_LANE_LIMIT_ROW_COUNT, MAX_LANE_ROW_COUNT);
+        Math.clamp(
+            budget.getMaxBatchBytes() / rowBytes, MIN_LANE_LIMIT_ROW_COUNT, MAX_LANE_ROW_COUNT);
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
       if (lanes.getRowCount(lane) > maxRowCount) {
         moveLane(lane);
@@ -129,7 +130,8 @@ final class SortedLanes implements PreSortBuffer {
       // The rows are all in one lane, so its number does not matter.
       Batch numbered = appendLane(batch, 0);
       reader.accept(
-          new SortedRows.Slice(numbered, closedRows, RadixSorter.sortRows(numbered, closedRows, order)));
+          new SortedRows.Slice(
+              numbered, closedRows, RadixSorter.sortRows(numbered, closedRows, order)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sealflow.engine.buffer;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.store.budget.NodeBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -76,8 +76,7 @@ class RowBufferTest {
   void boundsSlicesOfLongStringsInBytes(long limitBytes) {
     Random random = new Random(limitBytes);
     RowBuffer buffer =
-        createBuffer(
-            new RowOrder(List.of(new RowOrder.Key(0, false))), new NodeBudget(limitBytes));
+        createBuffer(new RowOrder(List.of(new RowOrder.Key(0, false))), new NodeBudget(limitBytes));
     int length = 100_000;
     for (long time : random.longs(0, 1 << 30).distinct().limit(200).toArray()) {
       buffer.add(
@@ -175,10 +174,7 @@ class RowBufferTest {
                 });
     RowBuffer buffer =
         new RowBuffer(
-            byLaneAndTime,
-            closeBefore(SealMap.OPEN),
-            countingDisk,
-            new NodeBudget(Long.MAX_VALUE));
+            byLaneAndTime, closeBefore(SealMap.OPEN), countingDisk, new NodeBudget(Long.MAX_VALUE));
     buffer.expectLanes();
     int laneCount = 16;
     int rowCount = laneCount * 3000;

@@ -1,6 +1,5 @@
 package io.sealflow.engine.shard;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
@@ -11,6 +10,7 @@ import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StateExecutors;
+import io.sealflow.store.budget.NodeBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

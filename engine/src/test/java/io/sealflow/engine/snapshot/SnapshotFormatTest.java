@@ -1,6 +1,5 @@
 package io.sealflow.engine.snapshot;
 
-import io.sealflow.store.budget.NodeBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.engine.TestDisks;
@@ -8,6 +7,7 @@ import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StateExecutors;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A most-significant-digit radix sort of row indexes. Keys with small ranges are packed into one
  * long, digits adapt to the range of each bucket, and later keys are read only for rows that tie.
- * An instance reuses its work arrays, which keeps them in the CPU cache. Callers share that of their
- * thread, so the arrays do not multiply with the buffers of a node.
+ * An instance reuses its work arrays, which keeps them in the CPU cache. Callers share that of
+ * their thread, so the arrays do not multiply with the buffers of a node.
  */
 public final class RadixSorter {
   private static final int INSERTION_SORT_LIMIT = 16;
@@ -37,7 +37,8 @@ public final class RadixSorter {
 
   /** Sorts {@code rowsToSort}, indexes into {@code source}; returns whether any two rows tie. */
   public static boolean sortRows(Batch source, int[] rowsToSort, RowOrder order) {
-    RadixSorter sorter = rowsToSort.length > MAX_SHARED_ROW_COUNT ? new RadixSorter() : SHARED.get();
+    RadixSorter sorter =
+        rowsToSort.length > MAX_SHARED_ROW_COUNT ? new RadixSorter() : SHARED.get();
     return sorter.sort(source, rowsToSort, order);
   }
 

@@ -116,7 +116,10 @@ final class KeyIndex {
     }
   }
 
-  /** Adds {@code slot}, whose key has {@code hash} and is absent. Returns whether that has replaced the buckets. */
+  /**
+   * Adds {@code slot}, whose key has {@code hash} and is absent. Returns whether that has replaced
+   * the buckets.
+   */
   boolean addSlot(SlotStore store, long hash, int slot) {
     boolean isFull = usedCount == MAX_ENTRIES_PER_BUCKET * bucketCount;
     if (isFull) {

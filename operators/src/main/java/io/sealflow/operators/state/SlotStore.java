@@ -199,7 +199,9 @@ final class SlotStore {
     int pageWordCount = stride << pageShift;
     int count =
         Math.clamp(
-            (slotCount >> pageShift) / 4, 1, Math.max(1, maxArrayBytes / Long.BYTES / pageWordCount));
+            (slotCount >> pageShift) / 4,
+            1,
+            Math.max(1, maxArrayBytes / Long.BYTES / pageWordCount));
     addSparePages(new long[count * pageWordCount]);
   }
 
@@ -319,7 +321,8 @@ final class SlotStore {
     return (long) Long.BYTES * sparePages.size() * (stride << pageShift)
         + Math.max(0, indexBytes - INDEX_BYTES_PER_SLOT * slotCount)
         + flags.getByteCount()
-        + estimateEvictedBytes(evictsInPlace ? slotCount / (WindowTable.MAX_EVICTED_SLOT_DIVISOR + 1) : 0);
+        + estimateEvictedBytes(
+            evictsInPlace ? slotCount / (WindowTable.MAX_EVICTED_SLOT_DIVISOR + 1) : 0);
   }
 
   /** Returns the part of {@link #estimateBytes} that a snapshot would write. */
@@ -412,7 +415,11 @@ final class SlotStore {
 
   private void unsharePage(int page) {
     int start = pageStarts[page];
-    setPage(page, Arrays.copyOfRange(pages[page], start, start + (stride << pageShift)), 0, slotMask + 1);
+    setPage(
+        page,
+        Arrays.copyOfRange(pages[page], start, start + (stride << pageShift)),
+        0,
+        slotMask + 1);
   }
 
   long estimateSlotBytes(int slot) {

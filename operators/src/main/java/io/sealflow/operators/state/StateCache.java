@@ -323,7 +323,9 @@ public final class StateCache implements AutoCloseable {
   }
 
   int getMaxArrayBytes() {
-    return (int) Math.min(SlotStore.MAX_ARRAY_BYTES, reservation.getPool().getCapacityBytes() / ARRAY_DIVISOR);
+    return (int)
+        Math.min(
+            SlotStore.MAX_ARRAY_BYTES, reservation.getPool().getCapacityBytes() / ARRAY_DIVISOR);
   }
 
   long getBatchBytes() {
@@ -335,7 +337,8 @@ public final class StateCache implements AutoCloseable {
 
   /** Returns the heap that each table's {@link TimedKeyQueue} may take. */
   long getQueueBytes() {
-    return Math.max(MIN_BATCH_BYTES, getBatchBytes() / Math.ceilDiv(tables.size(), QUEUES_PER_BATCH));
+    return Math.max(
+        MIN_BATCH_BYTES, getBatchBytes() / Math.ceilDiv(tables.size(), QUEUES_PER_BATCH));
   }
 
   boolean hasDiskSpace(long byteCount) {

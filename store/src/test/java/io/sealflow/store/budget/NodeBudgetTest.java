@@ -1,8 +1,8 @@
 package io.sealflow.store.budget;
 
-import io.sealflow.protocol.engine.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package io.sealflow.system.format;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.Field;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
@@ -24,6 +23,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.store.budget.NodeBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -90,8 +90,12 @@ public final class BenchReport {
     return verdict.verified()
         && eventsPerSecond >= SUSTAINED_RATE_SHARE * settings.rate()
         && measurements.decodeHistogram(Latency.ACK).getValueAtPercentile(99) < SUSTAINED_ACK_MICROS
-        && measurements.decodeHistogram(Latency.SEAL_TO_DELIVERY).getValueAtPercentile(99)
-            < SUSTAINED_OUTPUT_MICROS;
+        && Stream.of(Latency.values())
+            .filter(Latency::startsAtSeal)
+            .allMatch(
+                latency ->
+                    measurements.decodeHistogram(latency).getValueAtPercentile(99)
+                        < SUSTAINED_OUTPUT_MICROS);
   }
 
   private Optional<ServerUsage> findUsage() {

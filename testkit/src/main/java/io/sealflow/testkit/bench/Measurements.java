@@ -20,7 +20,7 @@ import org.HdrHistogram.Histogram;
  * @param histograms compressed HdrHistograms of microseconds
  * @param ackStallMicros by second since the start of the load, the longest time for which a
  *     producer waited without any acknowledgement
- * @param outputStallMicros by second, the greatest {@link Latency#SEAL_TO_DELIVERY}
+ * @param outputStallMicros by second, the greatest latency that {@link Latency#startsAtSeal}
  * @param holdStallMicros by second, the greatest {@link Latency#CROSSING_TO_HOLD}
  */
 public record Measurements(

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.testkit.workload.Schedule;
 import io.sealflow.testkit.workload.SealedSink;
+import java.util.Set;
 
 /** Records how long after their scheduled causes records are delivered. */
 final class OutputTimer {
   /** In a sink that waits for no seal, the latency of one record stands for this many. */
   private static final int UNSEALED_SAMPLE_PERIOD = 16;
+
+  private static final Set<String> CARD_SINKS = Set.of("card_profiles", "card_limits");
 
   private final RunContext context;
   private final Schedule cardSchedule;
@@ -26,6 +29,8 @@ final class OutputTimer {
   void recordDelivery(String sink, SinkBatch batch, long nanos) {
     SealedSink sealedSink = SealedSink.findSink(context.getSettings().kind(), sink);
     if (sealedSink != null) {
+      Latency latency =
+          CARD_SINKS.contains(sink) ? Latency.CARD_SEAL_TO_DELIVERY : Latency.SEAL_TO_DELIVERY;
       sealedSink
           .countRowsByWindowEnd(batch.getSchema(), batch.getRows())
           .forEach(
@@ -33,10 +38,7 @@ final class OutputTimer {
                   context
                       .recorder()
                       .recordLatency(
-                          Latency.SEAL_TO_DELIVERY,
-                          findClosingNanos(sealedSink, endMillis),
-                          nanos,
-                          count));
+                          latency, findClosingNanos(sealedSink, endMillis), nanos, count));
     }
     if (sink.equals(holdSink)) {
       recordFromEvents(Latency.CROSSING_TO_HOLD, batch, "crossing_event_id", 1, nanos);

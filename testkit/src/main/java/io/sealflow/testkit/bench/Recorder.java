@@ -38,7 +38,7 @@ final class Recorder {
       requireNonNull(histograms.get(latency)).recordValueWithCount(micros, count);
       latestScheduledNanos.merge(latency, scheduledNanos, Math::max);
       // The final seal closes all windows at once, which is no stall.
-      if (latency == Latency.SEAL_TO_DELIVERY && scheduledNanos < settings.getEndNanos()) {
+      if (latency.startsAtSeal() && scheduledNanos < settings.getEndNanos()) {
         outputStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);
       } else if (latency == Latency.CROSSING_TO_HOLD) {
         holdStallMicros.merge(TimeUnit.NANOSECONDS.toSeconds(nanos), micros, Math::max);

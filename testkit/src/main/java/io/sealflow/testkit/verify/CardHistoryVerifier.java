@@ -68,7 +68,9 @@ final class CardHistoryVerifier implements OutputVerifier {
               }
               if (totalCents[index] >= LIMIT_CENTS && !hasReachedLimit.get(index)) {
                 hasReachedLimit.set(index);
-                records.getDigest(LIMITS).addRow(event.cardId, event.eventId, totalCents[index]);
+                records
+                    .getDigest(LIMITS)
+                    .addRow(event.cardId, event.eventId, event.eventTime, totalCents[index]);
               }
             });
     return records;

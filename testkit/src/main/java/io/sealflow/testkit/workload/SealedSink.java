@@ -27,6 +27,8 @@ public record SealedSink(String timeField, long windowMillis, List<String> sourc
     return switch (name) {
       case "fast_holds" ->
           new SealedSink("event_time", kind == WorkloadKind.REALTIME ? 1 : SECOND_MILLIS, CARDS);
+      case "card_profiles" -> new SealedSink("last_time", SECOND_MILLIS, CARDS);
+      case "card_limits" -> new SealedSink("event_time", SECOND_MILLIS, CARDS);
       case "data_quality", "merchant_baseline.anomalies", "review_queue" ->
           new SealedSink("minute", MINUTE_MILLIS, CARDS);
       case "currency_positions", "busy_cards" ->

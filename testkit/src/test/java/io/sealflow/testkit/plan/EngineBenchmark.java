@@ -1,6 +1,5 @@
 package io.sealflow.testkit.plan;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
@@ -21,6 +20,7 @@ import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.testkit.workload.SourceLoad;
 import io.sealflow.testkit.workload.Workload;
 import io.sealflow.testkit.workload.WorkloadKind;

@@ -106,7 +106,6 @@ public final class Checkpointer {
    */
   private boolean isInheritedStateDue;
 
-
   private boolean isRequested;
   private long startedCount;
   private long installedNumber;

@@ -1,12 +1,12 @@
 package io.sealflow.worker.handover;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.PoisonDecisions;
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.shard.ShardContext;
 import java.io.IOException;

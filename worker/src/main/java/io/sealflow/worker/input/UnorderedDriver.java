@@ -1,6 +1,5 @@
 package io.sealflow.worker.input;
 
-import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
@@ -8,6 +7,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.seal.SealStep;
+import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
