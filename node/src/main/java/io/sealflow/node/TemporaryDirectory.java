@@ -1,5 +1,7 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.env.Disk;
+import java.util.concurrent.ForkJoinPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,6 +30,11 @@ public final class TemporaryDirectory implements AutoCloseable {
 
   public Path getPath() {
     return path;
+  }
+
+  /** Returns this directory as a disk for files that need not be durable. */
+  public Disk openDisk() {
+    return new FileDisk(path, Runnable::run, ForkJoinPool.commonPool(), _ -> {});
   }
 
   @Override

@@ -13,6 +13,8 @@ import io.sealflow.testkit.oracle.Tuple;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import io.sealflow.protocol.batch.Batch;
 
 /** Disordered events with many ties for a source of {@link RandomSources}, and their seals. */
 final class RandomWorkload {
@@ -63,6 +65,15 @@ final class RandomWorkload {
 
   /** Appends the events of one round to each of {@code pipelines}, and perhaps seals a region. */
   void runRound(int round, int eventsPerBatch, List<LocalPipeline> pipelines) {
+    runRound(
+        round,
+        eventsPerBatch,
+        batch -> pipelines.forEach(each -> each.append(source.name(), batch)),
+        region -> pipelines.forEach(each -> each.seal(source.name(), region)));
+  }
+
+  /** Passes on the events of one round, and perhaps a region to seal. */
+  void runRound(int round, int eventsPerBatch, Consumer<Batch> onEvents, Consumer<SealMap> onSeal) {
     // The first events are before the epoch.
     long now = (round - 3L) * ROUND_MILLIS;
     for (int batch = 0; batch < 3; batch++) {
@@ -74,8 +85,7 @@ final class RandomWorkload {
         }
       }
       events.addAll(rows);
-      pipelines.forEach(
-          each -> each.append(source.name(), Tuple.buildBatch(source.schema(), rows)));
+      onEvents.accept(Tuple.buildBatch(source.schema(), rows));
     }
     if (source.seal() != null && random.nextDouble() < sealProbability) {
       SealMap region =
@@ -83,7 +93,7 @@ final class RandomWorkload {
               ? SealMap.FULL
               : createRegion(source.seal(), now - lagMillis + random.nextInt(10));
       sealed = sealed.union(region);
-      pipelines.forEach(pipeline -> pipeline.seal(source.name(), region));
+      onSeal.accept(region);
     }
   }
 

@@ -1,0 +1,125 @@
+package io.sealflow.testkit.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.Analyzer;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.parallel.ParallelPipeline;
+import io.sealflow.model.load.PipelineLoader;
+import io.sealflow.node.TemporaryDirectory;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Topology;
+import io.sealflow.testkit.oracle.Oracle;
+import io.sealflow.testkit.oracle.Tuple;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares random pipelines on a {@link ParallelPipeline} with the oracle. */
+class ParallelPipelineTest {
+  private final Map<LogId, List<Tuple>> logs = new ConcurrentSkipListMap<>();
+
+  @ParameterizedTest
+  @MethodSource("io.sealflow.testkit.plan.PlannedExecutionTest#getSeeds")
+  void matchesOracle(long seed) throws IOException {
+    Random random = new Random(new Random(seed).nextLong());
+    String text =
+        switch ((int) (seed % 6)) {
+          case 0 -> RandomPipelines.generateJoinChain(random);
+          case 1 -> RandomPipelines.generateEventTimeChain(random);
+          case 2 -> RandomPipelines.generateReferenceChain(random);
+          default -> RandomPipelines.generateText(random, random.nextInt(2, 9));
+        };
+    Map<String, String> options =
+        Map.of(
+            "shards", String.valueOf(random.nextInt(1, 5)),
+            "coordination", random.nextInt(8) == 0 ? "global_order" : "planned",
+            "estimate_rates", "false",
+            "record_order", "true");
+    CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, options));
+    Analysis analysis = Analyzer.analyze(PipelineLoader.loadText(text));
+    Oracle oracle = new Oracle(analysis, getClass().getClassLoader());
+
+    for (RandomWorkload workload : runPipeline(compiled, random)) {
+      oracle.addEvents(workload.getSourceName(), workload.getEvents());
+    }
+
+    Map<String, List<Tuple>> sinks = readSinks(compiled.getTopology());
+    var result = oracle.addRecordedOrders(sinks).evaluatePipeline();
+    assertThat(result.findViolations(analysis.pipeline(), sinks)).as(text).isEmpty();
+  }
+
+  private List<RandomWorkload> runPipeline(CompiledPipeline compiled, Random random)
+      throws IOException {
+    var sources = compiled.getTopology().sources();
+    var workloads = sources.stream().map(source -> new RandomWorkload(source, random)).toList();
+    // A small limit causes spills, rounds that end within a step, and blocked stages.
+    long memoryLimitBytes = 1L << random.nextInt(8, 24);
+    try (var directory = TemporaryDirectory.create();
+        var pipeline =
+            new ParallelPipeline(
+                compiled,
+                new ParallelPipeline.Settings(
+                    3, directory.openDisk(), memoryLimitBytes, null, this::recordBatch))) {
+      SortedMap<Integer, SealMap> regions = new TreeMap<>();
+      for (int round = 0; round < RandomWorkload.ROUND_COUNT; round++) {
+        for (int index = 0; index < sources.size(); index++) {
+          int source = index;
+          workloads
+              .get(source)
+              .runRound(
+                  round,
+                  12,
+                  batch ->
+                      pipeline.addRows(
+                          pipeline.evaluateEvents(source, List.of(BatchCodec.encode(batch)))),
+                  region -> regions.put(source, region));
+        }
+        pipeline.closeRegions(regions);
+        regions.clear();
+      }
+      for (int source = 0; source < sources.size(); source++) {
+        if (sources.get(source).seal() != null) {
+          regions.put(source, SealMap.FULL);
+        }
+      }
+      pipeline.closeRegions(regions);
+    }
+    return workloads;
+  }
+
+  private void recordBatch(LogId log, Batch batch) {
+    List<Tuple> rows = logs.computeIfAbsent(log, _ -> new ArrayList<>());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      rows.add(Tuple.copyOf(batch.getRow(row)));
+    }
+  }
+
+  private Map<String, List<Tuple>> readSinks(Topology topology) {
+    Map<String, List<Tuple>> sinks = new HashMap<>();
+    for (Sink sink : topology.sinks()) {
+      sinks.put(
+          sink.name(),
+          logs.entrySet().stream()
+              .filter(log -> sink.outputs().contains(log.getKey().group().index()))
+              .flatMap(log -> log.getValue().stream())
+              .toList());
+    }
+    return sinks;
+  }
+}
