@@ -1,6 +1,12 @@
 package io.sealflow.cli;
 
+import io.sealflow.cli.backtest.Backtest;
+import io.sealflow.cli.backtest.EventSelection;
 import io.sealflow.cli.run.FileRun;
+import io.sealflow.cli.run.SinkFile;
+import io.sealflow.protocol.env.ObjectStore;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
@@ -38,21 +44,35 @@ import picocli.CommandLine.Spec;
 /** The command {@code sealflow run}. */
 @Command(
     name = "run",
-    description = "Runs a pipeline over CSV or JSON Lines files on a local cluster.")
+    description = "Runs a pipeline over CSV or JSON Lines files, or over a cluster's archive.")
 @SuppressWarnings("NullAway.Init")
 final class RunCommand implements Callable<Integer> {
+  private static final class Input {
+    @Option(
+        names = "--input",
+        required = true,
+        arity = "1..*",
+        paramLabel = "SOURCE=PATH",
+        description = "A file, or a directory of files. Each file is one producer of SOURCE.")
+    private List<String> arguments = new ArrayList<>();
+
+    @ArgGroup(exclusive = false)
+    private @Nullable BacktestOptions backtestOptions;
+  }
+
+  private interface Execution {
+    /** Writes one file for each sink into {@code directory}; returns the record count of each. */
+    Map<String, Long> writeSinks(Path directory, RejectionFile rejections)
+        throws IOException, InterruptedException, ExecutionException;
+  }
+
   private static final String REJECTED = "rejected";
 
   @Spec private CommandSpec spec;
   @Mixin private PipelineOptions pipelineOptions;
 
-  @Option(
-      names = "--input",
-      required = true,
-      arity = "1..*",
-      paramLabel = "SOURCE=PATH",
-      description = "A file, or a directory of files. Each file is one producer of SOURCE.")
-  private List<String> inputArguments;
+  @ArgGroup(multiplicity = "1")
+  private Input input;
 
   @Option(
       names = "--output",
@@ -63,6 +83,9 @@ final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
+    if (input.backtestOptions != null) {
+      return runBacktest(input.backtestOptions);
+    }
     Map<String, List<Path>> inputs = listInputs();
     try (var clusterDirectory = TemporaryDirectory.create()) {
       CompletableFuture<Void> credentials =
@@ -90,20 +113,43 @@ final class RunCommand implements Callable<Integer> {
         shardCount == 1 ? loadedTopology : new PipelineCompiler().compile(bundle).getTopology();
 
     PrintWriter progress = spec.commandLine().getErr();
-    Files.createDirectories(outputDirectory);
-    // The files are complete before they replace those of an earlier run.
-    try (var staging = TemporaryDirectory.createIn(outputDirectory)) {
-      RejectionFile rejections =
-          new RejectionFile(
-              Files.createFile(staging.getPath().resolve(REJECTED + FileRun.FILE_SUFFIX)));
-      Map<String, Long> recordCounts;
-      try (rejections;
-          var run =
+    return replaceOutput(
+        topology,
+        (directory, rejections) -> {
+          try (var run =
               new FileRun(
                   () -> LocalCluster.start(clusterDirectory, layout.chooseNodes(shardCount)),
                   new InputSender(rejections, progress),
                   progress)) {
-        recordCounts = run.execute(bundle, topology, inputs, staging.getPath());
+            return run.execute(bundle, topology, inputs, directory);
+          }
+        });
+  }
+
+  private int runBacktest(BacktestOptions options)
+      throws IOException, InterruptedException, ExecutionException {
+    EventSelection selection = options.parseSelection();
+    try (ObjectStore store = options.openStore()) {
+      Bundle bundle = pipelineOptions.loadBundle(Backtest.DEFAULT_SHARD_COUNT);
+      Backtest backtest = new Backtest(store, bundle, selection, spec.commandLine().getErr());
+      return replaceOutput(backtest.getTopology(), (directory, _) -> backtest.writeSinks(directory));
+    }
+  }
+
+  /** The files of {@code execution} are complete before they replace those of an earlier run. */
+  private int replaceOutput(Topology topology, Execution execution)
+      throws IOException, InterruptedException, ExecutionException {
+    if (topology.sinks().stream().anyMatch(sink -> sink.name().equals(REJECTED))) {
+      throw new IllegalArgumentException(
+          "the sink 'rejected' would overwrite the file of rejected rows; rename it");
+    }
+    Files.createDirectories(outputDirectory);
+    try (var staging = TemporaryDirectory.createIn(outputDirectory)) {
+      RejectionFile rejections =
+          new RejectionFile(Files.createFile(staging.getPath().resolve(REJECTED + SinkFile.SUFFIX)));
+      Map<String, Long> recordCounts;
+      try (rejections) {
+        recordCounts = execution.writeSinks(staging.getPath(), rejections);
       }
       moveFiles(staging.getPath());
       return reportOutcome(recordCounts, rejections);
@@ -122,7 +168,7 @@ final class RunCommand implements Callable<Integer> {
   private Map<String, List<Path>> listInputs() throws IOException {
     Map<String, List<Path>> inputs = new LinkedHashMap<>();
     List<Path> files = null;
-    for (String argument : inputArguments) {
+    for (String argument : input.arguments) {
       boolean namesSource = argument.matches("[\\w-]+=.+");
       String[] parts = namesSource ? argument.split("=", 2) : new String[] {"", argument};
       files = namesSource ? inputs.computeIfAbsent(parts[0], _ -> new ArrayList<>()) : files;
@@ -142,10 +188,6 @@ final class RunCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             "the pipeline has no source '" + name + "'; its sources are " + sources);
       }
-    }
-    if (topology.sinks().stream().anyMatch(sink -> sink.name().equals(REJECTED))) {
-      throw new IllegalArgumentException(
-          "the sink 'rejected' would overwrite the file of rejected rows; rename it");
     }
     sources.stream()
         .filter(name -> !inputs.containsKey(name))
@@ -184,6 +226,6 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private Path getOutputFile(String name) {
-    return outputDirectory.resolve(name + FileRun.FILE_SUFFIX);
+    return outputDirectory.resolve(name + SinkFile.SUFFIX);
   }
 }

@@ -5,6 +5,8 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.gateway.FormattedBatch;
+import io.sealflow.gateway.format.DecimalNotation;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.id.LogPosition;
@@ -33,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a pipeline over files on a local cluster of its own. Each file is one producer. */
 public final class FileRun implements AutoCloseable {
-  /** The suffix of each sink's file. */
-  public static final String FILE_SUFFIX = ".jsonl";
-
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int CORES_PER_CLIENT = 8;
   private static final long HEALTH_CHECK_MILLIS = 200;
@@ -177,8 +176,18 @@ public final class FileRun implements AutoCloseable {
       throws IOException, InterruptedException {
     ConsumerOptions options =
         ConsumerOptions.of(sink).withSubscription("run").withTimeout(ControllerClient.NO_TIMEOUT);
-    try (SinkConsumer consumer = clients.getFirst().openConsumer(options).join()) {
-      return new SinkFile(consumer, directory.resolve(sink + FILE_SUFFIX)).copyRecords(ends);
+    try (SinkConsumer consumer = clients.getFirst().openConsumer(options).join();
+        SinkFile file = new SinkFile(directory, sink)) {
+      CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
+      while (!ends.isDone() || !consumer.hasReached(ends.join())) {
+        for (FormattedBatch batch :
+            FormattedBatch.pollBatches(consumer, Long.MAX_VALUE, false, DecimalNotation.NUMBER)) {
+          file.appendRecords(batch.batch().getEntry().log(), batch.text(), batch.rowCount());
+          // Commits only let the cluster free its disks.
+          lastCommit = lastCommit.isDone() ? consumer.commit(batch.getCursor()) : lastCommit;
+        }
+      }
+      return file.joinParts();
     }
   }
 

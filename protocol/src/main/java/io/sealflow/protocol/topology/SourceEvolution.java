@@ -36,7 +36,10 @@ public final class SourceEvolution {
             stored, "its field '" + previous.name() + "' is removed; make it optional instead");
       }
       fields.add(declared.schema().getField(index));
-      checkField(stored, previous, declared.schema().getField(index));
+      String conflict = findFieldConflict(previous, declared.schema().getField(index));
+      if (conflict != null) {
+        throw createError(stored, "its field '" + previous.name() + "' " + conflict);
+      }
     }
     for (Field field : declared.schema().fields()) {
       if (stored.schema().indexOf(field.name()) < 0) {
@@ -91,27 +94,26 @@ public final class SourceEvolution {
     }
   }
 
-  private static void checkField(Source source, Field previous, Field field) {
-    String subject = "its field '" + field.name() + "' ";
-    if (field.type() != previous.type()
-        && field.type().isTimestamp()
-        && previous.type().isTimestamp()) {
-      throw createError(
-          source, subject + "changes its precision; remove 'precision' to keep the deployed one");
-    }
+  /**
+   * Returns why a value that was saved as {@code previous} may violate {@code field}, as the
+   * predicate of a sentence, or null if none can.
+   */
+  public static @Nullable String findFieldConflict(Field previous, Field field) {
     if (field.type() != previous.type()) {
-      throw createError(
-          source, subject + "changes from " + previous.type() + " to " + field.type());
+      return field.type().isTimestamp() && previous.type().isTimestamp()
+          ? "changes its precision; remove 'precision' to keep the deployed one"
+          : "changes from " + previous.type() + " to " + field.type();
     }
     if (previous.optional() && !field.optional()) {
-      throw createError(source, subject + "is no longer optional");
+      return "is no longer optional";
     }
     // The bound of a timestamp is not declared: it only keeps derived windows from overflowing.
     if (!field.type().isTimestamp()
         && !(includesBound(field, field.min(), previous.min())
             && includesBound(field, field.max(), previous.max()))) {
-      throw createError(source, subject + "has a narrower min or max");
+      return "has a narrower min or max";
     }
+    return null;
   }
 
   private static boolean includesBound(

@@ -1,0 +1,84 @@
+package io.sealflow.cli.backtest;
+
+import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.DeployedPrecisions;
+import io.sealflow.planner.change.RetentionChanges;
+import io.sealflow.protocol.archive.Archive;
+import io.sealflow.protocol.archive.ArchiveException;
+import io.sealflow.protocol.archive.RestorePoint;
+import io.sealflow.protocol.archive.SourceHistory;
+import io.sealflow.protocol.env.ObjectStoreException;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Source;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** The deployed pipeline and its sources, as of the latest restore point of an archive. */
+record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
+  /** A running cluster can delete a superseded restore point between two reads. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  static ArchivedPipeline readLatest(Archive archive) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        RestorePoint point = archive.readLatestRestorePoint().join();
+        ClusterMetadata metadata = archive.readMetadata(point).join();
+        if (metadata.getDeployment() == null) {
+          throw new ArchiveException(
+              "the archive %s has no sources, because its cluster had no pipeline"
+                  .formatted(archive.getStore().getUrl()));
+        }
+        return new ArchivedPipeline(point, metadata);
+      } catch (CompletionException failure) {
+        if (attempt == MAX_ATTEMPT_COUNT || !ObjectStoreException.isMissing(failure)) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /**
+   * Plans {@code bundle} with the archived precisions. If it is the archived pipeline, it also gets
+   * the rules of the release that deployed that, which decide ties.
+   */
+  Bundle inheritRules(Bundle bundle) {
+    Bundle deployed = ReleasedBundles.addMissingPlan(metadata.decodeBundle());
+    Bundle inherited = DeployedPrecisions.inheritPrecisions(deployed, getSources(), bundle);
+    RuleVersion rules = StoredPlans.readRules(deployed);
+    Bundle withDeployedOptions =
+        new Bundle(
+            bundle.pipelineText(),
+            bundle.tables(),
+            bundle.jars(),
+            deployed.options(),
+            bundle.plan());
+    return rules != RuleVersion.CURRENT
+            && RetentionChanges.areEqualApartFromRetention(deployed, withDeployedOptions)
+        ? Bundles.planBundle(inherited, rules)
+        : inherited;
+  }
+
+  /** Returns the archived source that has the name of {@code declared}. */
+  ArchivedSource openSource(Source declared, EventSelection selection) {
+    List<String> names = getSources().stream().map(Source::name).toList();
+    int index = names.indexOf(declared.name());
+    if (index < 0) {
+      throw new ArchiveException(
+          "the archive has no source '%s'; its sources are %s".formatted(declared.name(), names));
+    }
+    SourceHistory history =
+        index < point.sources().size()
+            ? point.sources().get(index)
+            : SourceHistory.createEmpty(index);
+    return new ArchivedSource(
+        getSources().get(index), declared, history, metadata.getClosure(index).region(), selection);
+  }
+
+  private List<Source> getSources() {
+    return metadata.getVersions().topology().sources();
+  }
+}

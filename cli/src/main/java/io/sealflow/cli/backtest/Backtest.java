@@ -1,0 +1,112 @@
+package io.sealflow.cli.backtest;
+
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.engine.parallel.ParallelPipeline;
+import io.sealflow.node.TemporaryDirectory;
+import io.sealflow.protocol.archive.Archive;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.ObjectStore;
+import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs a pipeline in this process over the sources of an archive, which it only reads. */
+public final class Backtest {
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** More shards would divide each span of events into batches that are too short. */
+  public static final int DEFAULT_SHARD_COUNT = Math.min(THREAD_COUNT, 16);
+
+  /** The pipeline takes up to three times its limit, and reading ahead the remainder. */
+  private static final long PIPELINE_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
+  private static final long READ_AHEAD_BYTES = Math.min(PIPELINE_MEMORY_BYTES / 4, 256 << 20);
+
+  private final Archive archive;
+  private final CompiledPipeline compiled;
+  private final List<ArchivedSource> sources;
+  private final PrintWriter progress;
+
+  /** Reads the latest restore point, and throws unless it has the input of {@code bundle}. */
+  public Backtest(
+      ObjectStore store, Bundle bundle, EventSelection selection, PrintWriter progress) {
+    this.progress = progress;
+    archive = new Archive(store);
+    ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
+    compiled = new PipelineCompiler().compile(archived.inheritRules(bundle));
+    sources =
+        getTopology().sources().stream()
+            .map(source -> archived.openSource(source, selection))
+            .toList();
+    if (selection.hasTimeRange()) {
+      reportUntimedSources();
+    }
+    progress.println(
+        "Reading the archive as of " + Instant.ofEpochMilli(archived.point().timeMillis()));
+  }
+
+  public Topology getTopology() {
+    return compiled.getTopology();
+  }
+
+  /** Writes one file for each sink into {@code directory}; returns the record count of each. */
+  public Map<String, Long> writeSinks(Path directory) throws IOException {
+    long startNanos = System.nanoTime();
+    try (var files = new SinkFiles(getTopology().sinks(), directory);
+        var spillDirectory = TemporaryDirectory.create();
+        var pipeline =
+            new ParallelPipeline(
+                compiled,
+                new ParallelPipeline.Settings(
+                    THREAD_COUNT,
+                    spillDirectory.openDisk(),
+                    PIPELINE_MEMORY_BYTES,
+                    CallbackPolicy.DEFAULT_TIMEOUT,
+                    files::appendBatch));
+        ExecutorService evaluators = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      long eventCount =
+          new ArchiveReplay(archive, sources, pipeline, evaluators, READ_AHEAD_BYTES)
+              .replaySources();
+      Map<String, Long> recordCounts = files.joinParts();
+      progress.printf(
+          "Processed %,d events in %.1f s%n", eventCount, (System.nanoTime() - startNanos) / 1e9);
+      sources.forEach(this::reportOpenRegion);
+      return recordCounts;
+    }
+  }
+
+  private void reportUntimedSources() {
+    List<ArchivedSource> untimed =
+        sources.stream().filter(source -> !source.hasEventTime()).toList();
+    if (untimed.size() == sources.size()) {
+      throw new IllegalArgumentException(
+          "--from and --to need a source that the cluster has sealed on a time");
+    }
+    for (ArchivedSource source : untimed) {
+      progress.printf(
+          "The source %s was not sealed on a time, so --from and --to do not apply to it%n",
+          source.getName());
+    }
+  }
+
+  private void reportOpenRegion(ArchivedSource source) {
+    SealMap region = source.getFinalRegion();
+    if (region != null && region.getMinTime() != SealMap.CLOSED) {
+      progress.printf(
+          "The source %s is %s for all keys; --seal-all also emits the incomplete results%n",
+          source.getName(),
+          region.getMinTime() == SealMap.OPEN
+              ? "not closed"
+              : "closed before " + Instant.ofEpochMilli(region.getMinTime()));
+    }
+  }
+}
