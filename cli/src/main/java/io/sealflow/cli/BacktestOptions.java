@@ -19,7 +19,8 @@ final class BacktestOptions {
       names = "--archive",
       required = true,
       paramLabel = "URL",
-      description = "Read the sources from a cluster's archive: file:///PATH or s3://BUCKET/PREFIX.")
+      description =
+          "Read the sources from a cluster's archive: file:///PATH or s3://BUCKET/PREFIX.")
   private String url;
 
   @Option(
@@ -69,7 +70,8 @@ final class BacktestOptions {
       OffsetDateTime time = OffsetDateTime.parse(text);
       if (time.getNano() % NANOS_PER_MILLI != 0) {
         throw new CommandException(
-            ExitStatus.USAGE, "%s must be a whole millisecond, but is '%s'".formatted(option, text));
+            ExitStatus.USAGE,
+            "%s must be a whole millisecond, but is '%s'".formatted(option, text));
       }
       return time.toInstant().toEpochMilli();
     } catch (DateTimeParseException | ArithmeticException _) {

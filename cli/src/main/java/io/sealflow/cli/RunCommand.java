@@ -3,14 +3,11 @@ package io.sealflow.cli;
 import io.sealflow.cli.backtest.Backtest;
 import io.sealflow.cli.backtest.EventSelection;
 import io.sealflow.cli.run.FileRun;
-import io.sealflow.cli.run.SinkFile;
-import io.sealflow.protocol.env.ObjectStore;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import io.sealflow.cli.run.InputFiles;
 import io.sealflow.cli.run.InputSender;
 import io.sealflow.cli.run.RejectionFile;
 import io.sealflow.cli.run.RunLayout;
+import io.sealflow.cli.run.SinkFile;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.node.LocalCluster;
@@ -18,6 +15,7 @@ import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.env.DurableFiles;
+import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
@@ -35,6 +33,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -132,7 +132,8 @@ final class RunCommand implements Callable<Integer> {
     try (ObjectStore store = options.openStore()) {
       Bundle bundle = pipelineOptions.loadBundle(Backtest.DEFAULT_SHARD_COUNT);
       Backtest backtest = new Backtest(store, bundle, selection, spec.commandLine().getErr());
-      return replaceOutput(backtest.getTopology(), (directory, _) -> backtest.writeSinks(directory));
+      return replaceOutput(
+          backtest.getTopology(), (directory, _) -> backtest.writeSinks(directory));
     }
   }
 
@@ -146,7 +147,8 @@ final class RunCommand implements Callable<Integer> {
     Files.createDirectories(outputDirectory);
     try (var staging = TemporaryDirectory.createIn(outputDirectory)) {
       RejectionFile rejections =
-          new RejectionFile(Files.createFile(staging.getPath().resolve(REJECTED + SinkFile.SUFFIX)));
+          new RejectionFile(
+              Files.createFile(staging.getPath().resolve(REJECTED + SinkFile.SUFFIX)));
       Map<String, Long> recordCounts;
       try (rejections) {
         recordCounts = execution.writeSinks(staging.getPath(), rejections);

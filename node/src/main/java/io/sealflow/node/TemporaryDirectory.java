@@ -1,11 +1,11 @@
 package io.sealflow.node;
 
 import io.sealflow.protocol.env.Disk;
-import java.util.concurrent.ForkJoinPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
 
 /** A directory that is deleted when it is closed or when the process is asked to end. */
 public final class TemporaryDirectory implements AutoCloseable {

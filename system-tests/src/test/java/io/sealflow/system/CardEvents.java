@@ -3,6 +3,7 @@ package io.sealflow.system;
 import io.sealflow.api.FieldType;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -121,5 +122,22 @@ final class CardEvents {
   /** Returns the records as sorted text, so that equal multisets compare as equal lists. */
   static List<String> sortRecords(List<List<Object>> records) {
     return records.stream().map(Object::toString).sorted().toList();
+  }
+
+  /** Returns totals or holds as the sorted lines of their file. */
+  static List<String> formatRecords(List<List<Object>> records, String third, String fourth) {
+    return records.stream()
+        .map(
+            values ->
+                "{\"merchant_id\":%d,\"hour\":\"%s\",\"%s\":%d,\"%s\":%d}"
+                    .formatted(
+                        values.get(0),
+                        Instant.ofEpochMilli((Long) values.get(1)),
+                        third,
+                        values.get(2),
+                        fourth,
+                        values.get(3)))
+        .sorted()
+        .toList();
   }
 }

@@ -40,7 +40,9 @@ final class FeedRouter {
                 .toList());
   }
 
-  /** Returns the rows that the shards get from {@code batches}, which are entries of {@code log}. */
+  /**
+   * Returns the rows that the shards get from {@code batches}, which are entries of {@code log}.
+   */
   List<Delivery.Rows> routeBatches(LogId log, List<byte[]> batches) {
     List<Delivery.Rows> deliveries = new ArrayList<>();
     int startIndex = 0;

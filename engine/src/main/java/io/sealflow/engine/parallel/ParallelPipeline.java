@@ -13,9 +13,9 @@ import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Feed;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.store.budget.NodeBudget;
 import java.time.Duration;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a pipeline on several threads of this process, with one replica of each shard and no logs.
@@ -79,13 +80,16 @@ public final class ParallelPipeline implements AutoCloseable {
     roundBytes = Math.clamp(settings.memoryLimitBytes() / 8, 1, MAX_ROUND_BYTES);
     int shardCount = topology.stages().stream().mapToInt(ParallelPipeline::countShards).sum();
     int threadCount = Math.clamp(shardCount, 1, settings.threadCount());
-    var policy = new CallbackPolicy(settings.callbackTimeout(), List.of(), null, failure::completeExceptionally);
+    var policy =
+        new CallbackPolicy(
+            settings.callbackTimeout(), List.of(), null, failure::completeExceptionally);
     List<ShardRunner.Resources> resources = new ArrayList<>();
     for (int index = 0; index < threadCount; index++) {
       var threads = Thread.ofPlatform().daemon().name("shards-" + index).factory();
       workers.add(new Worker(Executors.newSingleThreadExecutor(threads), new ArrayList<>()));
-      MemoryBudget budget = new MemoryBudget(settings.memoryLimitBytes() / threadCount);
-      resources.add(new ShardRunner.Resources(new FeedRouter(pipeline), budget, policy, new ArrayArena()));
+      MemoryBudget budget = new NodeBudget(settings.memoryLimitBytes() / threadCount);
+      resources.add(
+          new ShardRunner.Resources(new FeedRouter(pipeline), budget, policy, new ArrayArena()));
     }
     int workerIndex = 0;
     for (int stage = 0; stage < topology.stages().size(); stage++) {
@@ -213,7 +217,8 @@ public final class ParallelPipeline implements AutoCloseable {
         tasks.add(CompletableFuture.runAsync(() -> runGuarded(own, action), worker.thread));
       }
     }
-    CompletableFuture.anyOf(failure, CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)))
+    CompletableFuture.anyOf(
+            failure, CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)))
         .join();
   }
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** The engine of one shard, and its pending input. No two threads use it at the same time. */
 final class ShardRunner {
   /** What the shards of one thread share. */
-  record Resources(FeedRouter router, MemoryBudget budget, CallbackPolicy policy, ArrayArena arena) {}
+  record Resources(
+      FeedRouter router, MemoryBudget budget, CallbackPolicy policy, ArrayArena arena) {}
 
   private final int stageIndex;
   private final int shard;
@@ -162,7 +163,8 @@ final class ShardRunner {
     if (engine != null && slices == null) {
       var usedNames = new HashSet<>(engine.getSpillFiles());
       directory.listNames().stream()
-          .filter(name -> !usedNames.contains(name) && !name.startsWith(MemoryBudget.SCRATCH_PREFIX))
+          .filter(
+              name -> !usedNames.contains(name) && !name.startsWith(MemoryBudget.SCRATCH_PREFIX))
           .forEach(directory::delete);
     }
   }
@@ -179,7 +181,8 @@ final class ShardRunner {
 
   private void routeEmittedBatches() {
     emittedBatches.forEach(
-        (output, batches) -> outputs.addAll(resources.router.routeBatches(getLog(output), batches)));
+        (output, batches) ->
+            outputs.addAll(resources.router.routeBatches(getLog(output), batches)));
     emittedBatches.clear();
   }
 

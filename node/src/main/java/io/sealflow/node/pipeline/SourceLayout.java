@@ -15,7 +15,11 @@ public final class SourceLayout {
   /** A field of {@code planned} that {@code stored} lacks is null. */
   public SourceLayout(Schema stored, Schema planned) {
     this.planned = planned;
-    storedColumns = planned.getNames().stream().mapToInt(stored::indexOf).map(index -> index < 0 ? stored.size() : index).toArray();
+    storedColumns =
+        planned.getNames().stream()
+            .mapToInt(stored::indexOf)
+            .map(index -> index < 0 ? stored.size() : index)
+            .toArray();
     hasSameOrder = stored.getNames().equals(planned.getNames());
   }
 

@@ -47,10 +47,14 @@ class ParallelPipelineTest {
         };
     Map<String, String> options =
         Map.of(
-            "shards", String.valueOf(random.nextInt(1, 5)),
-            "coordination", random.nextInt(8) == 0 ? "global_order" : "planned",
-            "estimate_rates", "false",
-            "record_order", "true");
+            "shards",
+            String.valueOf(random.nextInt(1, 5)),
+            "coordination",
+            random.nextInt(8) == 0 ? "global_order" : "planned",
+            "estimate_rates",
+            "false",
+            "record_order",
+            "true");
     CompiledPipeline compiled = new PipelineCompiler().compile(Bundles.create(text, options));
     Analysis analysis = Analyzer.analyze(PipelineLoader.loadText(text));
     Oracle oracle = new Oracle(analysis, getClass().getClassLoader());

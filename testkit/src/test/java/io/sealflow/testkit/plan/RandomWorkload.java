@@ -3,6 +3,7 @@ package io.sealflow.testkit.plan;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.engine.local.LocalPipeline;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealKey;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import io.sealflow.protocol.batch.Batch;
 
 /** Disordered events with many ties for a source of {@link RandomSources}, and their seals. */
 final class RandomWorkload {
