@@ -4,10 +4,12 @@
 import itertools
 import json
 import random
+import statistics
 from bisect import bisect_right
 from collections.abc import Iterator
 from datetime import UTC, datetime
-from decimal import ROUND_HALF_UP, Decimal
+from decimal import ROUND_HALF_UP, Context, Decimal
+from fractions import Fraction
 from typing import NamedTuple
 
 from cluster import MINIMAL_NODE_COUNTS, Layout
@@ -28,11 +30,13 @@ CURRENCIES = ("EUR", "GBP", "JPY", "CHF", "SEK")
 CENT = Decimal("0.01")
 # The durations of event_time.yaml.
 RATE_TTL_MS, AMOUNT_TTL_MS, ROLLING_SIZE_MS, SESSION_GAP_MS, PERIOD_MS = 20_000, 30_000, 45_000, 5_000, 7_000
+SLIDING_PERIOD_MS = 25_000
 SINK_FIELDS = {
     "converted": ("id", "value"),
-    "labels": ("id", "minute", "clock", "cents", "suffix"),
+    "labels": ("id", "minute", "clock", "cents", "suffix", "masked"),
     "first_amounts": ("id",),
     "profiles": ("id", "total", "largest", "previous"),
+    "statistics": ("card", "window_start", "variance", "largest_id", "median", "amount_count"),
     "sessions": ("card", "window_start", "window_end", "total"),
     "balances": ("card", "time", "balance"),
 }
@@ -92,7 +96,8 @@ def compute_converted(payments: list[Payment], rates: list[Rate]) -> Iterator[Ro
 def compute_labels(payment: Payment) -> Row:
     time = datetime.fromtimestamp(payment.time // 1000, UTC)
     suffix = {"EUR": "UR", "JPY": "Y", "SEK": "K"}.get(payment.currency, "")
-    return payment.id, (time.minute + 45) % 60, f"{time:%H:%M:%S}", str(payment.amount)[-2:], suffix
+    masked = payment.currency.replace("E", "<E>").replace("P", "<P>")
+    return payment.id, (time.minute + 45) % 60, f"{time:%H:%M:%S}", str(payment.amount)[-2:], suffix, masked
 
 
 def split_at_gaps(payments: list[Payment], gap_ms: int) -> list[list[Payment]]:
@@ -109,6 +114,21 @@ def compute_profiles(payments: list[Payment]) -> Iterator[Row]:
     for index, payment in enumerate(payments):
         window = amounts[bisect_right(times, payment.time - ROLLING_SIZE_MS) : index + 1]
         yield payment.id, sum(window), max(window), window[-2] if len(window) > 1 else None
+
+
+def compute_statistics(payments: list[Payment]) -> Iterator[Row]:
+    """A window has two periods, and fewer values than the size at which distinct counts become estimates."""
+    for period in {payment.time // SLIDING_PERIOD_MS - offset for payment in payments for offset in (0, 1)}:
+        window = [payment for payment in payments if 0 <= payment.time // SLIDING_PERIOD_MS - period <= 1]
+        amounts = [payment.amount for payment in window]
+        yield (
+            window[0].card,
+            period * SLIDING_PERIOD_MS,
+            Decimal(repr(float(statistics.pvariance(map(Fraction, amounts))))),
+            max((payment.amount, payment.id) for payment in window)[1],
+            Context(prec=3, rounding=ROUND_HALF_UP).plus(statistics.median_low(amounts)),
+            len(set(amounts)),
+        )
 
 
 def compute_balances(payments: list[Payment]) -> list[Row]:
@@ -128,6 +148,7 @@ def compute_sinks(payments: list[Payment], rates: list[Rate]) -> dict[str, list[
         "labels": list(map(compute_labels, payments)),
         "first_amounts": [(run[0].id,) for group in amounts for run in split_at_gaps(group, AMOUNT_TTL_MS)],
         "profiles": [row for group in cards for row in compute_profiles(group)],
+        "statistics": [row for group in cards for row in compute_statistics(group)],
         "sessions": [
             (run[0].card, run[0].time, run[-1].time + SESSION_GAP_MS, sum(payment.amount for payment in run))
             for group in cards

@@ -28,6 +28,7 @@ components:
       clock: date_format(time, 'HH:mm:ss')
       cents: split_part(CAST(amount AS string), '.', -1)
       suffix: regexp_extract(currency, '[EP](.*)', 1)
+      masked: regexp_replace(currency, '[EP]', '<\0>')
   first_amounts: {type: deduplicate, input: payments, by: [amount], ttl: 30s}
   profiles:
     type: aggregate
@@ -35,6 +36,16 @@ components:
     by: [card]
     rolling: {time: time, size: 45s}
     compute: {id: id, total: sum(amount), largest: max(amount), previous: lag(amount)}
+  statistics:
+    type: aggregate
+    input: payments
+    by: [card]
+    sliding: {time: time, size: 50s, every: 25s}
+    compute:
+      variance: var_pop(amount)
+      largest_id: arg_max(id, amount)
+      median: approx_percentile(amount, 0.5)
+      amount_count: approx_count_distinct(amount)
   sessions:
     type: aggregate
     input: payments
@@ -48,4 +59,4 @@ components:
     emit: running
     every: 7s
     compute: {time: time, balance: sum(amount)}
-sinks: [converted, labels, first_amounts, profiles, sessions, {stream: balances, key: [card]}]
+sinks: [converted, labels, first_amounts, profiles, statistics, sessions, {stream: balances, key: [card]}]

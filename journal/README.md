@@ -111,6 +111,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Expiry of built-in state, periodic results and sessions](expiry-of-built-ins.md)
 - [Rolling windows](rolling-windows.md)
 - [Functions that give the same result everywhere](scalar-functions.md)
+- [Variances, sketches and `arg_max`](aggregate-functions.md)
 - [Time assigned at ingest](assigned-time.md)
 - [Lookups of a stream, and nested fields](stream-lookups.md)
 - [Data that lacks a fact](undecidable-data.md)

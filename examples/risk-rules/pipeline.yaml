@@ -40,6 +40,8 @@ components:
       payment_count: count(*)
       night_count: count(*) FILTER (WHERE date_part('hour', event_time, 'Europe/Paris') < 6)
       average_usd: round(avg(usd), 2)
+      deviation_usd: round(stddev(usd), 2)
+      median_usd: approx_percentile(usd, 0.5)
       is_quick_move: country <> lag(country) AND event_time - lag(event_time) < 3600000
     having: usd > 2.5 * average_usd OR is_quick_move
 
@@ -52,6 +54,7 @@ components:
     compute:
       decline_count: count(*) FILTER (WHERE status = 'declined')
       merchant_count: count(distinct merchant_id)
+      last_merchant_id: arg_max(merchant_id, event_time)
     having: decline_count >= 3
 
   # The total so far in each hour, at most once a second.
@@ -63,6 +66,7 @@ components:
     every: 1s
     compute:
       as_of: event_time
+      card_count: approx_count_distinct(card_id)
       total_usd: coalesce(sum(usd) FILTER (WHERE status = 'approved'), 0)
 
 sinks:

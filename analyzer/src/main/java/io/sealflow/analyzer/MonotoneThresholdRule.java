@@ -132,6 +132,15 @@ final class MonotoneThresholdRule {
 
   private String describeViolation() {
     for (Aggregate aggregate : Expressions.getAggregates(threshold.when())) {
+      if (aggregate.function().isVariance()) {
+        return "a later record can raise or lower a variance or standard deviation";
+      }
+      if (aggregate.function() == AggregateFunction.APPROX_PERCENTILE) {
+        return "a later record can raise or lower a percentile";
+      }
+      if (aggregate.function().hasSortKey()) {
+        return "a later record can replace the value of `arg_min` or `arg_max`";
+      }
       if (aggregate.function() == AggregateFunction.SUM && !aggregate.type().isExactNumber()) {
         return "the rounding of a float64 sum depends on the order of its values";
       }

@@ -66,7 +66,7 @@ final class ReleasedThresholdRule {
         switch (aggregate.function()) {
           case COUNT, COUNT_DISTINCT, MAX, SUM -> above;
           case MIN -> below;
-          case AVG, LAG -> false;
+          default -> false;
         };
     if (!stable) {
       return Optional.of("a later record can make `when` false again");

@@ -24,10 +24,12 @@ public enum RuleVersion {
   }
 
   /**
-   * Returns whether {@code expression} has a float64 sum whose overflow fails under these rules.
+   * Returns whether {@code expression} has a float64 sum or variance whose overflow fails under
+   * these rules.
    */
   public boolean hasCheckedFloatSum(Expression expression) {
     return isAtLeast(V3)
-        && Expressions.getAggregates(expression).stream().anyMatch(Expressions::isFloatSum);
+        && Expressions.getAggregates(expression).stream()
+            .anyMatch(each -> Expressions.isFloatSum(each) || Expressions.isFloatVariance(each));
   }
 }

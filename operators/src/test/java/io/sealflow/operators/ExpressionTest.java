@@ -109,6 +109,10 @@ class ExpressionTest {
           split_part(name, '', 1) ; añb😀, 12, null
           regexp_like(name, '^[0-9]{2}$') ; false, true, null
           regexp_extract(name, '(x)?(.)$', 2) ; 😀, 2, null
+          regexp_replace('a1b22', '([0-9])+', '<\\1$\\$2\\\\>') ; a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>
+          regexp_replace('😀a', 'x*', '-') ; -😀-a-, -😀-a-, -😀-a-
+          regexp_replace('aa', '^a', 'b') ; ba, ba, ba
+          regexp_replace('ab', '(a)', '\\10😀') ; a0😀b, a0😀b, a0😀b
           regexp_extract(name, '(x)?2', 1) || '!' ; !, !, null
           degrees(asin(key / 2)) ; 90.0, 0.0, null
           acos(ratio) ; INVALID_ARGUMENT, 1.5707963267948966, NaN
@@ -124,7 +128,9 @@ class ExpressionTest {
   void evaluatesEachRow(String expression, String expected) {
     Component component =
         Fixtures.loadComponent(
-            "{type: map, input: events, select: {value: \"" + expression + "\"}}");
+            "{type: map, input: events, select: {value: \""
+                + expression.replace("\\", "\\\\")
+                + "\"}}");
     // One row takes the per-row paths; many take those per dictionary entry and per bitmap word.
     for (int repeatCount : new int[] {1, 50}) {
       List<List<Object>> rows =
@@ -145,6 +151,8 @@ class ExpressionTest {
           regexp_like(name, name) ; argument 2 of regexp_like() must be a string literal
           regexp_like(name, 'a(?=b)') ; no backreferences or lookaround
           regexp_like(name, '((a{1000}){1000}){1000}') ; nested counts
+          regexp_replace(name, '(a)', '\\2') ; write a group as \\0 to \\1
+          regexp_replace(name, '(a)', '$1') ; write a group as \\0 to \\1
           regexp_extract(name, '(a)', 2) ; an integer literal from 0 to 1
           date_part('hours', time) ; but is 'hours'
           date_part('hour', amount) ; argument 2 of date_part()
@@ -157,8 +165,21 @@ class ExpressionTest {
     assertThatThrownBy(
             () ->
                 Fixtures.loadComponent(
-                    "{type: map, input: events, select: {value: \"" + expression + "\"}}"))
+                    "{type: map, input: events, select: {value: \""
+                        + expression.replace("\\", "\\\\")
+                        + "\"}}"))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void regexpReplaceFailsInsteadOfTakingQuadraticTime() {
+    Component component =
+        Fixtures.loadComponent(
+            "{type: map, input: events, select: {value: \"regexp_replace(name, 'a*b|a', '')\"}}");
+    List<Object> row = new ArrayList<>(ROWS.getFirst());
+    row.set(1, "a".repeat(200_000));
+
+    assertThat(evaluateRows(component, List.of(row))).containsExactly("INVALID_ARGUMENT");
   }
 
   @Test

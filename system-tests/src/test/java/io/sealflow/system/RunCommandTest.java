@@ -106,10 +106,21 @@ class RunCommandTest {
     assertThat(readSorted("card_tests"))
         .singleElement()
         .asString()
-        .contains("\"c3\"", "T14:30:00Z", "T14:49:00Z", "\"decline_count\":3,\"merchant_count\":2");
+        .contains(
+            "\"c3\"",
+            "T14:30:00Z",
+            "T14:49:00Z",
+            "\"decline_count\":3,\"merchant_count\":2",
+            "\"last_merchant_id\":\"games\"");
     assertThat(readSorted("unusual_payments"))
         .satisfiesExactly(
-            line -> assertThat(line).contains("\"p3\"", "\"usd\":271.05", "\"average_usd\":96.23"),
+            line ->
+                assertThat(line)
+                    .contains(
+                        "\"p3\"",
+                        "\"usd\":271.05",
+                        "\"average_usd\":96.23",
+                        "\"deviation_usd\":151.4,\"median_usd\":9.74"),
             line -> assertThat(line).contains("\"p5\"", "\"usd\":3.36", "\"is_quick_move\":true"));
     assertThat(readSorted("merchant_totals"))
         .map(line -> line.replaceAll(".*\"total_usd\":|}", ""))

@@ -144,7 +144,18 @@ public record ExpressionRanges(
     return hasWideOperand(call)
         || switch (call.function()) {
           case ABS -> isInteger(call.type()) && mayOverflow(call);
-          case ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING, ASIN, ACOS, DEGREES, SPLIT_PART ->
+          case ROUND,
+              SQRT,
+              EXP,
+              LN,
+              LOG10,
+              POWER,
+              SUBSTRING,
+              ASIN,
+              ACOS,
+              DEGREES,
+              SPLIT_PART,
+              REGEXP_REPLACE ->
               true;
           default -> false;
         };
@@ -212,12 +223,16 @@ public record ExpressionRanges(
   private Range computeAggregate(Aggregate aggregate) {
     ExpressionRanges aggregated = new ExpressionRanges(aggregatedFields);
     return switch (aggregate.function()) {
-      case COUNT, COUNT_DISTINCT -> Range.of(0, MAX_COUNT);
+      case COUNT, COUNT_DISTINCT, APPROX_COUNT_DISTINCT -> Range.of(0, MAX_COUNT);
       case SUM ->
           aggregated
               .getArgumentRange(aggregate)
               .combine(Range.of(1, MAX_COUNT), BigInteger::multiply);
-      case MIN, MAX, AVG, LAG -> aggregated.getArgumentRange(aggregate);
+      case MIN, MAX, AVG, LAG, ARG_MIN, ARG_MAX -> aggregated.getArgumentRange(aggregate);
+      // Rounding to significant digits keeps the sign, and less than doubles the magnitude.
+      case APPROX_PERCENTILE ->
+          aggregated.getArgumentRange(aggregate).combine(Range.of(0, 2), BigInteger::multiply);
+      case VAR_POP, VAR_SAMP -> Range.INT64;
     };
   }
 

@@ -120,13 +120,13 @@ public record Monotonicity(ExpressionRanges ranges, List<String> by, RuleVersion
 
   private Direction getAggregateDirection(Aggregate aggregate) {
     return switch (aggregate.function()) {
-      case COUNT, COUNT_DISTINCT, MAX -> Direction.INCREASING;
+      case COUNT, COUNT_DISTINCT, APPROX_COUNT_DISTINCT, MAX -> Direction.INCREASING;
       case MIN -> Direction.DECREASING;
       case SUM ->
           aggregate.type().isExactNumber()
               ? Direction.INCREASING.scale(ranges.getArgumentRange(aggregate))
               : Direction.UNKNOWN;
-      case AVG, LAG -> Direction.UNKNOWN;
+      case AVG, LAG, VAR_POP, VAR_SAMP, ARG_MIN, ARG_MAX, APPROX_PERCENTILE -> Direction.UNKNOWN;
     };
   }
 

@@ -303,16 +303,32 @@ public sealed interface Expression {
    * is not null. Aggregates do not nest, and equal nodes have equal values.
    *
    * @param argument null for {@code count(*)}
+   * @param parameter the second argument, of the functions that have one
    */
   record Aggregate(
       AggregateFunction function,
       @Nullable Expression argument,
+      @Nullable Expression parameter,
       @Nullable Expression filter,
       FieldType type)
       implements Expression {
+    public Aggregate(
+        AggregateFunction function,
+        @Nullable Expression argument,
+        @Nullable Expression filter,
+        FieldType type) {
+      this(function, argument, null, filter, type);
+    }
+
+    public Aggregate withFilter(Expression newFilter) {
+      return new Aggregate(function, argument, parameter, newFilter, type);
+    }
+
     @Override
     public List<Expression> getOperands() {
-      return Stream.<@Nullable Expression>of(argument, filter).flatMap(Stream::ofNullable).toList();
+      return Stream.<@Nullable Expression>of(argument, parameter, filter)
+          .flatMap(Stream::ofNullable)
+          .toList();
     }
   }
 }

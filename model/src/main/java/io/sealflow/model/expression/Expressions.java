@@ -63,9 +63,10 @@ public final class Expressions {
               || conditional.branches().stream().anyMatch(branch -> isNullable(branch.result()));
       case Aggregate aggregate ->
           switch (aggregate.function()) {
-            case COUNT, COUNT_DISTINCT -> false;
-            case LAG -> true;
-            case SUM, MIN, MAX, AVG -> aggregate.filter() != null || hasNullableOperand(aggregate);
+            case COUNT, COUNT_DISTINCT, APPROX_COUNT_DISTINCT -> false;
+            case LAG, VAR_SAMP -> true;
+            case SUM, MIN, MAX, AVG, VAR_POP, ARG_MIN, ARG_MAX, APPROX_PERCENTILE ->
+                aggregate.filter() != null || hasNullableOperand(aggregate);
           };
       default -> hasNullableOperand(expression);
     };
@@ -202,6 +203,7 @@ public final class Expressions {
     return new Aggregate(
         aggregate.function(),
         aggregate.argument() == null ? null : operands.getFirst(),
+        aggregate.parameter() == null ? null : operands.get(1),
         aggregate.filter() == null ? null : operands.getLast(),
         aggregate.type());
   }
@@ -223,6 +225,12 @@ public final class Expressions {
     return List.of(
         new Aggregate(AggregateFunction.SUM, argument, average.filter(), argument.type()),
         new Aggregate(AggregateFunction.COUNT, argument, average.filter(), FieldType.INT64));
+  }
+
+  /** Returns whether {@code aggregate} is a variance of float64 values. */
+  public static boolean isFloatVariance(Expression.Aggregate aggregate) {
+    return aggregate.function().isVariance()
+        && Objects.requireNonNull(aggregate.argument()).type() == FieldType.FLOAT64;
   }
 
   /** Returns whether {@code aggregate} is a sum or an average of float64 values. */

@@ -115,5 +115,12 @@ public enum ScalarFunction {
   /**
    * {@code date_format}: string. As {@link #DATE_PART}, with a {@code DateTimeFormatter} pattern.
    */
-  DATE_FORMAT
+  DATE_FORMAT,
+  /**
+   * {@code regexp_replace(string, pattern, replacement)}: replaces every match. The replacement is
+   * a literal of pairs: {@code $} and a group's digit, or a backslash and a character. It fails if
+   * the characters after each match exceed 2^24 together, because each search may read them all, or
+   * if the result exceeds the characters of a record.
+   */
+  REGEXP_REPLACE
 }

@@ -75,7 +75,7 @@ final class DecimalRules {
     return switch (value) {
       case Arithmetic(_, var left, _, var type) ->
           type == FieldType.FLOAT64 && left.type().isExactNumber();
-      case Expression.Aggregate(var function, Expression argument, _, _) ->
+      case Expression.Aggregate(var function, Expression argument, _, _, _) ->
           function == AggregateFunction.AVG && argument.type().isDecimal();
       default -> false;
     };

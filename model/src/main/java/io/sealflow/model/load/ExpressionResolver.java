@@ -54,7 +54,18 @@ final class ExpressionResolver {
           "float64", "boolean", "bool", "varchar", "string", "text", "string");
 
   private static final Set<String> ZERO_SIGN_READERS =
-      Set.of("concat", "count", "min", "max", "lag");
+      Set.of(
+          "concat",
+          "count",
+          "min",
+          "max",
+          "lag",
+          "arg_min",
+          "arg_max",
+          "min_by",
+          "max_by",
+          "approx_count_distinct",
+          "approx_distinct");
 
   private final Node.Scalar text;
   private final Scope scope;
@@ -384,7 +395,7 @@ final class ExpressionResolver {
       throw ErrorCode.INVALID_VALUE.createException(
           position, "only count() takes * or DISTINCT, but this is " + name + "()");
     }
-    if (!FunctionCall.AGGREGATE_NAMES.contains(name)) {
+    if (!AggregateCalls.isAggregate(name)) {
       if (tree.filter != null) {
         throw ErrorCode.INVALID_VALUE.createException(
             position, "only an aggregate takes FILTER, but this is " + name + "()");
@@ -418,11 +429,14 @@ final class ExpressionResolver {
         tree.filter == null
             ? null
             : requireCondition(inner.resolveExpression(tree.filter), "FILTER", tree.filter);
-    return new FunctionCall(
+    return AggregateCalls.resolveAggregate(
+        new FunctionCall(
             name,
             prepareArguments(name, tree.arguments.stream().map(inner::resolveExpression).toList()),
-            position)
-        .resolveAggregate(tree.star != null, tree.DISTINCT() != null, filter);
+            position),
+        tree.star != null,
+        tree.DISTINCT() != null,
+        filter);
   }
 
   private Expression resolveReference(Token token) {

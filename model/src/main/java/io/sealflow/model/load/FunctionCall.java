@@ -3,7 +3,6 @@ package io.sealflow.model.load;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Durations;
 import io.sealflow.model.Position;
-import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Call;
 import io.sealflow.model.expression.Expression.Literal;
@@ -14,37 +13,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Type-checks one call of a function. {@code name} is in lower case. */
 record FunctionCall(String name, List<Expression> arguments, Position position) {
-  static final List<String> AGGREGATE_NAMES = List.of("count", "sum", "min", "max", "avg", "lag");
   private static final List<String> REWRITTEN_NAMES =
       List.of("window", "coalesce", "nullif", "mod", "pi");
   private static final Map<String, String> ALIASES =
       Map.of("ceiling", "ceil", "pow", "power", "substr", "substring", "char_length", "length");
+  private static final List<String> PERCENTILE_NAMES =
+      List.of("median", "percentile", "percentile_cont", "percentile_disc", "quantile");
   private static final int UNLIMITED = Integer.MAX_VALUE;
   private static final int MAX_ROUND_DIGITS = 308;
-
-  Expression resolveAggregate(boolean star, boolean distinct, @Nullable Expression filter) {
-    AggregateFunction function = AggregateFunction.valueOf(name.toUpperCase(Locale.ROOT));
-    if (function == AggregateFunction.COUNT && star) {
-      return new Expression.Aggregate(function, null, filter, FieldType.INT64);
-    }
-    checkCount(1, 1);
-    Expression argument = arguments.getFirst();
-    return switch (function) {
-      case COUNT, COUNT_DISTINCT ->
-          new Expression.Aggregate(
-              distinct ? AggregateFunction.COUNT_DISTINCT : function,
-              argument,
-              filter,
-              FieldType.INT64);
-      case MIN, MAX, LAG -> new Expression.Aggregate(function, argument, filter, argument.type());
-      case SUM -> new Expression.Aggregate(function, getNumber(), filter, argument.type());
-      case AVG -> new Expression.Aggregate(function, getNumber(), filter, FieldType.FLOAT64);
-    };
-  }
 
   Expression resolveScalar(ZoneReader zones) {
     return switch (name) {
@@ -73,13 +52,14 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
         yield new Literal(FieldType.FLOAT64, Math.PI);
       }
       case "regexp_like", "regexp_extract" -> PatternCalls.resolveRegexp(findFunction(), this);
+      case "regexp_replace" -> PatternCalls.resolveRegexpReplace(this);
       case "date_part", "date_format" -> PatternCalls.resolveDate(findFunction(), this, zones);
       default -> resolveFunction(findFunction());
     };
   }
 
   void requireKnownName() {
-    if (!AGGREGATE_NAMES.contains(name) && !REWRITTEN_NAMES.contains(name)) {
+    if (!AggregateCalls.isAggregate(name) && !REWRITTEN_NAMES.contains(name)) {
       findFunction();
     }
   }
@@ -93,9 +73,15 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
       }
     }
     names.addAll(0, REWRITTEN_NAMES);
-    names.addAll(0, AGGREGATE_NAMES);
+    names.addAll(0, AggregateCalls.NAMES);
     throw ErrorCode.UNKNOWN_FUNCTION.createException(
-        position, "unknown function '" + name + "'" + Suggestions.suggest(name, names));
+        position,
+        "unknown function '"
+            + name
+            + "'"
+            + (PERCENTILE_NAMES.contains(name)
+                ? "; approx_percentile(x, 0.5) estimates the median"
+                : Suggestions.suggest(name, names)));
   }
 
   private Expression resolveFunction(ScalarFunction function) {
@@ -240,7 +226,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
         arguments.get(index), type, "argument " + (index + 1) + " of " + name + "()", position);
   }
 
-  private Expression getNumber() {
+  Expression getNumber() {
     checkCount(1, 1);
     return TypeRules.requireNumber(arguments.getFirst(), name + "()", position);
   }

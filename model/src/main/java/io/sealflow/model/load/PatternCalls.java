@@ -53,6 +53,42 @@ final class PatternCalls {
     return new Call(function, List.of(text, pattern, group), FieldType.STRING);
   }
 
+  static Expression resolveRegexpReplace(FunctionCall call) {
+    call.checkCount(3, 3);
+    return new Call(
+        ScalarFunction.REGEXP_REPLACE,
+        List.of(
+            call.getArgument(0, FieldType.STRING),
+            new Literal(FieldType.STRING, requireText(call, 1)),
+            new Literal(FieldType.STRING, readReplacement(call, compileRegexp(call).groupCount()))),
+        FieldType.STRING);
+  }
+
+  /** Translates SQL's references to groups, and quotes all other characters. */
+  private static String readReplacement(FunctionCall call, int groupCount) {
+    String text = requireText(call, 2);
+    StringBuilder translated = new StringBuilder();
+    for (int index = 0; index < text.length(); index++) {
+      char current = text.charAt(index);
+      char next = index + 1 < text.length() ? text.charAt(index + 1) : ' ';
+      boolean isBeforeDigit = next >= '0' && next <= '9';
+      if (current == '\\' && isBeforeDigit && next - '0' <= groupCount) {
+        translated.append('$').append(text.charAt(++index));
+      } else if (current == '\\' && (next == '\\' || next == '$')) {
+        translated.append('\\').append(text.charAt(++index));
+      } else if (current == '\\' || (current == '$' && isBeforeDigit)) {
+        throw createException(
+            call,
+            "replacement",
+            "has an invalid reference at character %d; write a group as \\0 to \\%d, a backslash as \\\\, and a dollar sign before a digit as \\$"
+                .formatted(index + 1, Math.min(9, groupCount)));
+      } else {
+        translated.append('\\').append(current);
+      }
+    }
+    return translated.toString();
+  }
+
   static Expression resolveDate(ScalarFunction function, FunctionCall call, ZoneReader zones) {
     call.checkCount(2, 3);
     boolean isPart = function == ScalarFunction.DATE_PART;

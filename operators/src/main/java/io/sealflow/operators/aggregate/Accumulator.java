@@ -7,6 +7,8 @@ import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,12 @@ interface Accumulator {
    * @param running if not null, receives for every row the aggregate's value after that row
    */
   void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running);
+
+  /** As {@link #addRows(Slots, Column, long[], VectorBuilder)}, for a function with a sort key. */
+  default void addRows(
+      Slots slots, Column argument, Column sortKeys, long[] mask, @Nullable VectorBuilder running) {
+    addRows(slots, argument, mask, running);
+  }
 
   /** Returns the bitmap of those rows in {@code mask} that {@link #retractRows} could not undo. */
   default long[] findIrreversibleRows(Slots slots, Column argument, long[] mask) {
@@ -58,6 +66,16 @@ interface Accumulator {
     Column unused = Column.of(type, new long[slots.getCount()]);
     addRows(slots, unused, Bitmaps.createEmpty(slots.getCount()), values);
     return values.build();
+  }
+
+  /** Returns {@code partials} with the first {@code rowCount} values of its last column negated. */
+  static List<Column> negateLastColumn(List<Column> partials, int rowCount) {
+    long[] values = partials.getLast().values();
+    long[] negated = new long[rowCount];
+    Arrays.setAll(negated, row -> -values[row]);
+    List<Column> columns = new ArrayList<>(partials);
+    columns.set(columns.size() - 1, Column.of(FieldType.INT64, negated));
+    return columns;
   }
 
   /** Returns the bitmap of the rows in which {@code column} is not null. */

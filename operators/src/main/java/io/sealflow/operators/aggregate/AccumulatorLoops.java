@@ -49,7 +49,11 @@ final class AccumulatorLoops {
    * for each.
    */
   void addRows(
-      Slots slots, List<Column> arguments, List<long[]> masks, List<VectorBuilder> running) {
+      Slots slots,
+      AggregateState.Arguments chunk,
+      List<long[]> masks,
+      List<VectorBuilder> running) {
+    List<Column> arguments = chunk.values();
     boolean isRunning = !running.isEmpty();
     List<FusedLoop.Operand> operands = new ArrayList<>(groups.size() * FusedLoop.UPDATE_COUNT);
     for (int index : fusedIndexes) {
@@ -83,6 +87,7 @@ final class AccumulatorLoops {
             .addRows(
                 slots,
                 arguments.get(index),
+                chunk.sortKeys().get(index),
                 masks.get(index),
                 isRunning ? running.get(index) : null);
       }

@@ -26,6 +26,7 @@ final class AggregateArguments {
 
   private final List<Aggregate> aggregates;
   private final Operands<ValueEvaluator> arguments;
+  private final Operands<ValueEvaluator> sortKeys;
   private final Operands<ConditionEvaluator> filters;
 
   /** The distinct arguments or filters, and for each aggregate the index of its own or -1. */
@@ -51,6 +52,11 @@ final class AggregateArguments {
     this.aggregates = aggregates;
     ExpressionCompiler compiler = ExpressionCompiler.SCALAR;
     arguments = Operands.compile(aggregates, Aggregate::argument, compiler::compileValue);
+    sortKeys =
+        Operands.compile(
+            aggregates,
+            each -> each.function().hasSortKey() ? each.parameter() : null,
+            compiler::compileValue);
     filters = Operands.compile(aggregates, Aggregate::filter, compiler::compileCondition);
   }
 
@@ -62,11 +68,16 @@ final class AggregateArguments {
     for (ValueEvaluator argument : arguments.evaluators()) {
       values.add(argument.evaluate(scope));
     }
+    List<ValueVector> keyValues = new ArrayList<>();
+    for (ValueEvaluator sortKey : sortKeys.evaluators()) {
+      keyValues.add(sortKey.evaluate(scope));
+    }
     List<TruthVector> truths = new ArrayList<>();
     for (ConditionEvaluator filter : filters.evaluators()) {
       truths.add(filter.evaluate(scope));
     }
     List<Column> columns = new ArrayList<>();
+    List<Column> keyColumns = new ArrayList<>();
     List<long[]> masks = new ArrayList<>();
     for (int index = 0; index < aggregates.size(); index++) {
       long[] mask = Bitmaps.createFull(rowCount);
@@ -82,6 +93,14 @@ final class AggregateArguments {
         column = value.column();
       }
       columns.add(column);
+      Column keys = NO_ARGUMENT;
+      if (sortKeys.indexes()[index] >= 0) {
+        ValueVector value = keyValues.get(sortKeys.indexes()[index]);
+        failures.addMasked(value.failures(), mask);
+        keys = value.column();
+        mask = Bitmaps.subtract(mask, Bitmaps.fromFlags(keys.nulls(), rowCount));
+      }
+      keyColumns.add(keys);
       boolean includesNulls = aggregates.get(index).function() == AggregateFunction.LAG;
       masks.add(
           includesNulls
@@ -89,11 +108,11 @@ final class AggregateArguments {
               : Bitmaps.subtract(mask, Bitmaps.fromFlags(column.nulls(), rowCount)));
     }
     if (failures.isEmpty()) {
-      return new Arguments(rows, null, columns, masks);
+      return new Arguments(rows, null, columns, keyColumns, masks);
     }
     int[] successfulRows = failures.getSuccessfulRows();
     Arguments rest =
         evaluateArguments(rows.filter(successfulRows), new Failures(successfulRows.length));
-    return new Arguments(rest.rows(), successfulRows, rest.values(), rest.masks());
+    return new Arguments(rest.rows(), successfulRows, rest.values(), rest.sortKeys(), rest.masks());
   }
 }

@@ -56,11 +56,8 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
             new Expression.IsNull(
                 new Expression.Literal(FieldType.STRING, "$added " + aggregate.function().name())));
     Expression filter = aggregate.filter();
-    return new Aggregate(
-        aggregate.function(),
-        aggregate.argument(),
-        filter == null ? marker : new Expression.And(List.of(filter, marker)),
-        aggregate.type());
+    return aggregate.withFilter(
+        filter == null ? marker : new Expression.And(List.of(filter, marker)));
   }
 
   /** Returns the indexes in {@code accumulated} that {@code expressions} do not need. */
@@ -86,13 +83,15 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
     return declared.stream().anyMatch(ExpressionProperties::canFail);
   }
 
+  /** The sketch of a group in one batch is no smaller than its rows, so it is not combined. */
   boolean isCombinable() {
-    return !canArgumentsFail() && isMergeable();
+    return !canArgumentsFail()
+        && accumulated.stream().allMatch(each -> isMergeable(each) && !isSketch(each));
   }
 
-  /** Returns whether the states of two sets of rows give that of their union. */
-  boolean isMergeable() {
-    return accumulated.stream().allMatch(AggregateList::isMergeable);
+  private static boolean isSketch(Aggregate aggregate) {
+    return aggregate.function() == AggregateFunction.APPROX_PERCENTILE
+        || aggregate.function() == AggregateFunction.APPROX_COUNT_DISTINCT;
   }
 
   List<Aggregate> getDistinctCounts() {
@@ -101,6 +100,7 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
         .toList();
   }
 
+  /** Returns whether the states of two sets of rows give that of their union. */
   static boolean isMergeable(Aggregate aggregate) {
     return aggregate.function() != AggregateFunction.COUNT_DISTINCT
         && aggregate.function() != AggregateFunction.LAG
@@ -112,8 +112,7 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
     List<ValueVector> values = new ArrayList<>();
     for (Aggregate aggregate : declared) {
       VectorBuilder value = new VectorBuilder(aggregate.type(), 1);
-      if (aggregate.function() != AggregateFunction.COUNT
-          && aggregate.function() != AggregateFunction.COUNT_DISTINCT) {
+      if (!aggregate.function().isCount()) {
         value.setNull(0);
       }
       values.add(value.build());

@@ -45,10 +45,20 @@ final class AggregateState implements RunningAggregates {
    *
    * @param rows the rows whose arguments did not fail
    * @param inputRows the index in the chunk of each of {@code rows}; null if none failed
+   * @param sortKeys for each aggregate, the second argument of {@code arg_min} or {@code arg_max}
    * @param masks for each aggregate, the bitmap of the rows that it includes
    */
   record Arguments(
-      Rows rows, int @Nullable [] inputRows, List<Column> values, List<long[]> masks) {}
+      Rows rows,
+      int @Nullable [] inputRows,
+      List<Column> values,
+      List<Column> sortKeys,
+      List<long[]> masks) {
+    /** Returns these arguments for the same rows with further columns. */
+    Arguments withRows(Rows extendedRows) {
+      return new Arguments(extendedRows, inputRows, values, sortKeys, masks);
+    }
+  }
 
   /**
    * Allocates the accumulators.
@@ -145,7 +155,7 @@ final class AggregateState implements RunningAggregates {
                 distinct.findFirstOccurrences(
                     chunk.rows(), chunk.values().get(index), masks.get(index))));
     List<VectorBuilder> running = isRunning ? createBuilders(chunk.rows()) : List.of();
-    loops.addRows(slots, chunk.values(), masks, running);
+    loops.addRows(slots, chunk, masks, running);
     return isRunning ? buildDeclared(running, chunk.rows()) : List.of();
   }
 
@@ -167,7 +177,7 @@ final class AggregateState implements RunningAggregates {
     for (long[] mask : chunk.masks()) {
       masks.add(Bitmaps.subtract(mask, skipped));
     }
-    loops.addRows(slots, chunk.values(), masks, List.of());
+    loops.addRows(slots, chunk, masks, List.of());
     return skipped;
   }
 
@@ -331,7 +341,11 @@ final class AggregateState implements RunningAggregates {
                       && !Expressions.isNullable(Objects.requireNonNull(aggregate.argument())));
       case MIN -> ExtremeAccumulator.create(layout, name, aggregate.type(), false);
       case MAX -> ExtremeAccumulator.create(layout, name, aggregate.type(), true);
-      case LAG -> new LagAccumulator(layout, name, aggregate.type());
+      case LAG -> new LagAccumulator(new StoredValue(layout, name, aggregate.type()));
+      case VAR_POP, VAR_SAMP, APPROX_PERCENTILE ->
+          InvertibleAccumulator.create(aggregate, layout, name);
+      case ARG_MIN, ARG_MAX -> new ArgExtremeAccumulator(aggregate, layout, name);
+      case APPROX_COUNT_DISTINCT -> new DistinctSketchAccumulator(layout, name);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };
   }

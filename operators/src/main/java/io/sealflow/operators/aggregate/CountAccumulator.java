@@ -7,7 +7,6 @@ import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.Column;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +70,6 @@ record CountAccumulator(int word) implements WordAccumulator {
 
   @Override
   public List<Column> negatePartials(List<Column> partials, int rowCount) {
-    long[] counts = partials.getFirst().values();
-    long[] negated = new long[rowCount];
-    Arrays.setAll(negated, row -> -counts[row]);
-    return List.of(Column.of(FieldType.INT64, negated));
+    return Accumulator.negateLastColumn(partials, rowCount);
   }
 }

@@ -49,16 +49,36 @@ record ExactFloatSum(
     }
     int valueExponent =
         Math.max(Math.getExponent(value), Double.MIN_EXPONENT) - (Double.PRECISION - 1);
-    BigInteger addend = BigInteger.valueOf(sign * (long) Math.scalb(value, -valueExponent));
-    int common = Math.min(exponent, valueExponent);
+    return addTerm(
+        BigInteger.valueOf(sign * (long) Math.scalb(value, -valueExponent)), valueExponent);
+  }
+
+  /** As {@link #addValue}, for all values of {@code other}. */
+  ExactFloatSum addSum(ExactFloatSum other, int sign) {
+    return new ExactFloatSum(
+            mantissa,
+            exponent,
+            positiveInfinityCount + sign * other.positiveInfinityCount,
+            negativeInfinityCount + sign * other.negativeInfinityCount)
+        .addTerm(sign < 0 ? other.mantissa.negate() : other.mantissa, other.exponent);
+  }
+
+  /** Returns the sum with {@code addend * 2^addendExponent}. */
+  ExactFloatSum addTerm(BigInteger addend, int addendExponent) {
+    int common = Math.min(exponent, addendExponent);
     BigInteger sum =
-        mantissa.shiftLeft(exponent - common).add(addend.shiftLeft(valueExponent - common));
+        mantissa.shiftLeft(exponent - common).add(addend.shiftLeft(addendExponent - common));
     int zeroCount = sum.signum() == 0 ? -common : sum.getLowestSetBit();
     return new ExactFloatSum(
         sum.shiftRight(zeroCount),
         common + zeroCount,
         positiveInfinityCount,
         negativeInfinityCount);
+  }
+
+  /** Returns the square of the sum of the finite values. */
+  ExactFloatSum computeSquare() {
+    return new ExactFloatSum(mantissa.multiply(mantissa), 2 * exponent, 0, 0);
   }
 
   boolean hasOnlyFiniteValues() {

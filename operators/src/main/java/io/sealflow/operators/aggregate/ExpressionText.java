@@ -54,10 +54,12 @@ final class ExpressionText {
 
   private static String formatAggregate(Expression.Aggregate aggregate) {
     Expression argument = aggregate.argument();
+    Expression parameter = aggregate.parameter();
     Expression filter = aggregate.filter();
     return aggregate.function().name().toLowerCase(Locale.ROOT)
         + "("
         + (argument == null ? "*" : format(argument))
+        + (parameter == null ? "" : ", " + format(parameter))
         + ")"
         + (filter == null ? "" : " where " + format(filter));
   }

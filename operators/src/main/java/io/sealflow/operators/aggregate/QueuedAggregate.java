@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -11,10 +12,10 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.time.RowQueue;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.Column;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * A rolling aggregate that keeps the time and the argument of its records in a {@link RowQueue}.
@@ -25,26 +26,24 @@ abstract class QueuedAggregate implements RollingAggregate {
   private static final Field TIME = Field.of("time", FieldType.INT64);
 
   final RowQueue queue;
-  private final boolean hasValues;
+  private final int columnCount;
 
-  /** {@code valueType} is null for a queue of only times. */
+  /** {@code valueTypes} are those of the stored argument and sort key, if any. */
   QueuedAggregate(
-      OperatorContext context, StateLayout layout, String name, @Nullable FieldType valueType) {
-    hasValues = valueType != null;
-    queue =
-        new RowQueue(
-            context,
-            layout,
-            name,
-            valueType == null ? List.of(TIME) : List.of(TIME, Field.of("value", valueType)));
+      OperatorContext context, StateLayout layout, String name, FieldType... valueTypes) {
+    List<Field> columns = new ArrayList<>(List.of(TIME));
+    for (FieldType type : valueTypes) {
+      columns.add(Field.of(columns.size() == VALUE_COLUMN ? "value" : "sort key", type));
+    }
+    columnCount = columns.size();
+    queue = new RowQueue(context, layout, name, columns);
   }
 
   @Override
   public void addRows(
-      Chunk chunk, Column argument, long[] mask, VectorBuilder results, long[] counts) {
+      Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts) {
     int rowCount = chunk.getRowCount();
-    Batch entries =
-        hasValues ? Batch.of(rowCount, chunk.times(), argument) : Batch.of(rowCount, chunk.times());
+    Batch entries = new Batch(rowCount, arguments.columns().subList(0, columnCount));
     RowQueue.Partitions partitions = chunk.partitions();
     Slots slots = partitions.slots();
     queue.prefetchEnds(slots);
@@ -56,7 +55,7 @@ abstract class QueuedAggregate implements RollingAggregate {
         queue.removeFirst(partitions, row);
       }
       if (Bitmaps.isSet(mask, row)) {
-        addValue(partitions, row, argument);
+        addValue(partitions, row, entries);
         queue.addLast(partitions, row, entries);
       }
       counts[row] = queue.getSize(slots, row);
@@ -64,8 +63,8 @@ abstract class QueuedAggregate implements RollingAggregate {
     }
   }
 
-  /** Called before {@code row} of {@code argument} is appended to the queue. */
-  void addValue(RowQueue.Partitions partitions, int row, Column argument) {}
+  /** Called before {@code row} of {@code entries} is appended to the queue. */
+  void addValue(RowQueue.Partitions partitions, int row, Batch entries) {}
 
   /** Called before the row {@code index} of {@code list} leaves the window. */
   void removeValue(RowQueue.Partitions partitions, int row, RowList list, int index) {}
@@ -76,7 +75,7 @@ abstract class QueuedAggregate implements RollingAggregate {
   /** The number of records. */
   static final class Count extends QueuedAggregate {
     Count(OperatorContext context, StateLayout layout, String name) {
-      super(context, layout, name, null);
+      super(context, layout, name);
     }
 
     @Override
@@ -97,8 +96,8 @@ abstract class QueuedAggregate implements RollingAggregate {
     }
 
     @Override
-    void addValue(RowQueue.Partitions partitions, int row, Column argument) {
-      long value = argument.values()[row];
+    void addValue(RowQueue.Partitions partitions, int row, Batch entries) {
+      long value = entries.getColumn(VALUE_COLUMN).values()[row];
       addWide(partitions.slots(), row, value, value >> 63);
     }
 
@@ -146,8 +145,8 @@ abstract class QueuedAggregate implements RollingAggregate {
     }
 
     @Override
-    void addValue(RowQueue.Partitions partitions, int row, Column argument) {
-      addBits(partitions.slots(), row, argument.values()[row], 1);
+    void addValue(RowQueue.Partitions partitions, int row, Batch entries) {
+      addBits(partitions.slots(), row, entries.getColumn(VALUE_COLUMN).values()[row], 1);
     }
 
     @Override
@@ -178,9 +177,37 @@ abstract class QueuedAggregate implements RollingAggregate {
     }
   }
 
+  /** A variance or a percentile. */
+  static final class Invertible extends QueuedAggregate {
+    private final InvertibleAccumulator accumulator;
+
+    Invertible(
+        OperatorContext context, StateLayout layout, String name, Expression.Aggregate aggregate) {
+      super(context, layout, name, Objects.requireNonNull(aggregate.argument()).type());
+      accumulator = InvertibleAccumulator.create(aggregate, layout, name);
+    }
+
+    @Override
+    void addValue(RowQueue.Partitions partitions, int row, Batch entries) {
+      accumulator.addValue(
+          partitions.slots(), row, entries.getColumn(VALUE_COLUMN).values()[row], 1);
+    }
+
+    @Override
+    void removeValue(RowQueue.Partitions partitions, int row, RowList list, int index) {
+      accumulator.addValue(partitions.slots(), row, list.getLong(index, VALUE_COLUMN), -1);
+    }
+
+    @Override
+    void writeValue(
+        RowQueue.Partitions partitions, int row, long queueSize, VectorBuilder results) {
+      accumulator.writeValue(partitions.slots(), row, results);
+    }
+  }
+
   /**
-   * The least or greatest value. The queue holds only the values that no later one outdoes, so the
-   * first is the result.
+   * The least or greatest value, by its sort key if it has one. The queue holds only the values
+   * that no later one outdoes, so the first is the result.
    */
   static final class Extreme extends QueuedAggregate {
     private final boolean isString;
@@ -190,19 +217,24 @@ abstract class QueuedAggregate implements RollingAggregate {
         OperatorContext context,
         StateLayout layout,
         String name,
-        FieldType type,
-        boolean isMaximum) {
-      super(context, layout, name, type);
-      isString = type == FieldType.STRING;
+        boolean isMaximum,
+        FieldType... valueTypes) {
+      super(context, layout, name, valueTypes);
+      isString = valueTypes[0] == FieldType.STRING;
       sign = isMaximum ? 1 : -1;
     }
 
     @Override
-    void addValue(RowQueue.Partitions partitions, int row, Column argument) {
+    void addValue(RowQueue.Partitions partitions, int row, Batch entries) {
       while (queue.getSize(partitions.slots(), row) > 0) {
         RowList last = queue.getLastList(partitions, row);
-        if (sign * Integer.signum(last.compareCell(last.size() - 1, VALUE_COLUMN, argument, row))
-            > 0) {
+        int order = 0;
+        for (int column = entries.columns().size() - 1;
+            order == 0 && column >= VALUE_COLUMN;
+            column--) {
+          order = last.compareCell(last.size() - 1, column, entries.getColumn(column), row);
+        }
+        if (Integer.signum(order) == sign) {
           return;
         }
         queue.removeLast(partitions, row);

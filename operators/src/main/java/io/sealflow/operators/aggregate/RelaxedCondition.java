@@ -116,7 +116,16 @@ record RelaxedCondition(Expression condition, List<Expression> overflowChecks) {
               createClampedSum(aggregate, ScalarFunction.GREATEST));
       case MIN, MAX ->
           getExtremes(Objects.requireNonNull(aggregate.argument()), aggregate.filter());
-      case AVG, COUNT_DISTINCT, LAG -> null;
+      case AVG,
+          COUNT_DISTINCT,
+          LAG,
+          VAR_POP,
+          VAR_SAMP,
+          ARG_MIN,
+          ARG_MAX,
+          APPROX_PERCENTILE,
+          APPROX_COUNT_DISTINCT ->
+          null;
     };
   }
 

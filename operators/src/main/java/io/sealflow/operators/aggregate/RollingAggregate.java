@@ -3,6 +3,7 @@ package io.sealflow.operators.aggregate;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.time.EventTimes;
 import io.sealflow.operators.time.RowQueue;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 
 /** The state of one aggregate function over the records of a rolling window. */
@@ -26,8 +27,9 @@ interface RollingAggregate {
   /**
    * Moves each row's window to its time, and adds it if it is in the bitmap {@code mask}.
    *
+   * @param arguments the times, the arguments, and the sort keys if the function has them
    * @param results receives the aggregate's value after each row
    * @param counts receives the number of included records, if the aggregate stores them all
    */
-  void addRows(Chunk chunk, Column argument, long[] mask, VectorBuilder results, long[] counts);
+  void addRows(Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts);
 }

@@ -45,9 +45,9 @@ final class RollingDistinctCount extends QueuedAggregate {
 
   @Override
   public void addRows(
-      Chunk chunk, Column argument, long[] mask, VectorBuilder results, long[] counts) {
+      Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts) {
     Arrays.fill(changes, 0);
-    super.addRows(chunk, argument, mask, results, counts);
+    super.addRows(chunk, arguments, mask, results, counts);
     applyUpdates(chunk.partitions());
     Slots slots = chunk.partitions().slots();
     for (int row = 0; row < chunk.getRowCount(); row++) {
@@ -57,9 +57,9 @@ final class RollingDistinctCount extends QueuedAggregate {
   }
 
   @Override
-  void addValue(RowQueue.Partitions partitions, int row, Column argument) {
+  void addValue(RowQueue.Partitions partitions, int row, Batch entries) {
     updatedValues.getColumn(0).addLong(0);
-    updatedValues.getColumn(VALUE_COLUMN).addRange(argument, row, row + 1);
+    updatedValues.getColumn(VALUE_COLUMN).addRange(entries.getColumn(VALUE_COLUMN), row, row + 1);
     updatedValues.endRow();
     endUpdate(partitions, row, 1);
   }

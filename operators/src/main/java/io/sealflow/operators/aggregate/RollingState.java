@@ -101,7 +101,11 @@ final class RollingState implements RunningAggregates {
           VectorBuilder results = new VectorBuilder(aggregates.get(index).type(), Scope.of(rows));
           counts[index] = rows.getArena().allocateLongs(rowCount);
           state.addRows(
-              window, chunk.values().get(index), chunk.masks().get(index), results, counts[index]);
+              window,
+              Batch.of(rowCount, rowTimes, chunk.values().get(index), chunk.sortKeys().get(index)),
+              chunk.masks().get(index),
+              results,
+              counts[index]);
           values[index] = results.build();
         });
     for (int index = 0; index < values.length; index++) {
@@ -135,7 +139,11 @@ final class RollingState implements RunningAggregates {
         (index, state) ->
             state.addRows(
                 window,
-                AggregateArguments.NO_ARGUMENT,
+                Batch.of(
+                    rows.length,
+                    window.times(),
+                    AggregateArguments.NO_ARGUMENT,
+                    AggregateArguments.NO_ARGUMENT),
                 Bitmaps.createEmpty(rows.length),
                 new VectorBuilder(aggregates.get(index).type(), rows.length),
                 new long[rows.length]));
@@ -175,15 +183,26 @@ final class RollingState implements RunningAggregates {
     FieldType type = aggregate.type();
     return switch (aggregate.function()) {
       case COUNT -> new QueuedAggregate.Count(context, layout, name);
-      case COUNT_DISTINCT ->
+      // The window stores each value anyway, and a sketch could not remove one.
+      case COUNT_DISTINCT, APPROX_COUNT_DISTINCT ->
           new RollingDistinctCount(
               context, layout, name, requireNonNull(aggregate.argument()).type());
       case SUM ->
           type == FieldType.FLOAT64
               ? new QueuedAggregate.FloatSum(context, layout, name)
               : new QueuedAggregate.ExactSum(context, layout, name, type);
-      case MIN -> new QueuedAggregate.Extreme(context, layout, name, type, false);
-      case MAX -> new QueuedAggregate.Extreme(context, layout, name, type, true);
+      case MIN -> new QueuedAggregate.Extreme(context, layout, name, false, type);
+      case MAX -> new QueuedAggregate.Extreme(context, layout, name, true, type);
+      case ARG_MIN, ARG_MAX ->
+          new QueuedAggregate.Extreme(
+              context,
+              layout,
+              name,
+              aggregate.function() == AggregateFunction.ARG_MAX,
+              type,
+              requireNonNull(aggregate.parameter()).type());
+      case VAR_POP, VAR_SAMP, APPROX_PERCENTILE ->
+          new QueuedAggregate.Invertible(context, layout, name, aggregate);
       case LAG -> new RollingLag(layout, name, type);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };

@@ -76,11 +76,7 @@ final class SessionLogic implements OperatorLogic {
       Rows rows = generations.appendGenerations(0, arguments.rows(), true);
       Batch keys = sessionContext.getGate().getKeys(0, rows).toBatch();
       Slots slots = table.findOrInsert(keys);
-      aggregates.addRows(
-          slots,
-          new AggregateState.Arguments(
-              rows, arguments.inputRows(), arguments.values(), arguments.masks()),
-          false);
+      aggregates.addRows(slots, arguments.withRows(rows), false);
       long[] rowTimes = times.readTimes(0, rows).values();
       for (int row = 0; row < keys.rowCount(); row++) {
         if (activity.recordTime(slots, row, rowTimes[row])) {

@@ -148,11 +148,7 @@ final class SlidingLogic implements OperatorLogic {
         groupIndex.addGroups(keys);
       }
       Slots slots = table.findOrInsert(keys);
-      aggregates.addRows(
-          slots,
-          new AggregateState.Arguments(
-              numbered, arguments.inputRows(), arguments.values(), arguments.masks()),
-          false);
+      aggregates.addRows(slots, arguments.withRows(numbered), false);
     }
     if (!failures.isEmpty()) {
       context.reportFailures(0, panes.appendPane(rows, 0), failures);

@@ -59,7 +59,19 @@ public final class ExpressionProperties {
 
   private static boolean canFunctionFail(ScalarFunction function) {
     return switch (function) {
-      case ABS, ROUND, SQRT, EXP, LN, LOG10, POWER, SUBSTRING, ASIN, ACOS, DEGREES, SPLIT_PART ->
+      case ABS,
+          ROUND,
+          SQRT,
+          EXP,
+          LN,
+          LOG10,
+          POWER,
+          SUBSTRING,
+          ASIN,
+          ACOS,
+          DEGREES,
+          SPLIT_PART,
+          REGEXP_REPLACE ->
           true;
       default -> false;
     };

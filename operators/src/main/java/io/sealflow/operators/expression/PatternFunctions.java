@@ -4,6 +4,7 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.expression.Expression;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.time.StoredZone;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -15,6 +16,9 @@ import java.util.function.Function;
 
 /** The functions with a literal pattern or field name, which is parsed once. */
 final class PatternFunctions {
+  /** Each search may read the rest of the text, as with {@code a*b|a}, which would be quadratic. */
+  private static final long MAX_SEARCHED_CHARACTERS = 1 << 24;
+
   private PatternFunctions() {}
 
   /** Returns the function of {@code call}, whose first argument is a string. */
@@ -28,12 +32,49 @@ final class PatternFunctions {
         Pattern pattern = Pattern.compile(getText(call, 1));
         yield values -> extractGroup(pattern.matcher((String) values[0]), (Long) values[2]);
       }
+      case REGEXP_REPLACE -> {
+        Pattern pattern = Pattern.compile(getText(call, 1));
+        yield values ->
+            replaceMatches(
+                pattern.matcher((String) values[0]), (String) values[0], (String) values[2]);
+      }
       case DATE_PART -> createDateFunction(call, DatePart.valueOf(getText(call, 0))::getValue);
       case DATE_FORMAT ->
           createDateFunction(
               call, DateTimeFormatter.ofPattern(getText(call, 0), Locale.ROOT)::format);
       default -> StringFunctions.getFunction(call.function());
     };
+  }
+
+  /** RE2/J's own loop would continue within a surrogate pair after an empty match. */
+  private static String replaceMatches(Matcher matcher, String text, String replacement) {
+    StringBuilder result = new StringBuilder();
+    long searchedCount = 0;
+    int end = 0;
+    for (int start = 0; start <= text.length() && matcher.find(start); ) {
+      result.append(text, end, matcher.start());
+      end = matcher.end();
+      searchedCount += text.length() - end;
+      for (int index = 0;
+          index < replacement.length() && result.length() <= BatchSizes.MAX_ROW_CHARACTERS;
+          index += 2) {
+        char value = replacement.charAt(index + 1);
+        result.append(
+            replacement.charAt(index) == '$'
+                ? Objects.requireNonNullElse(matcher.group(value - '0'), "")
+                : value);
+      }
+      if (searchedCount > MAX_SEARCHED_CHARACTERS
+          || result.length() > BatchSizes.MAX_ROW_CHARACTERS) {
+        throw new IllegalArgumentException(
+            "regexp_replace has too many matches in " + text.length() + " characters");
+      }
+      start =
+          end > matcher.start()
+              ? end
+              : end == text.length() ? end + 1 : text.offsetByCodePoints(end, 1);
+    }
+    return result.append(text, end, text.length()).toString();
   }
 
   private static String extractGroup(Matcher matcher, long group) {

@@ -13,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -115,6 +116,7 @@ final class Functions {
       case LIKE -> (Object) compileLikePattern(part).matcher(text).matches();
       case SPLIT_PART -> getPart(text, part, (Long) arguments.get(2));
       case REGEXP_LIKE -> (Object) com.google.re2j.Pattern.compile(part).matcher(text).find();
+      case REGEXP_REPLACE -> replaceMatches(text, part, (String) arguments.get(2));
       case REGEXP_EXTRACT -> extractGroup(text, part, (Long) arguments.get(2));
       default -> throw new AssertionError(function + " takes no string");
     };
@@ -128,6 +130,30 @@ final class Functions {
         delimiter.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(delimiter), -1));
     return (index > 0 ? parts : parts.reversed())
         .stream().skip(index > 0 ? index - 1 : -(index + 1)).findFirst().orElse("");
+  }
+
+  private static String replaceMatches(String text, String pattern, String replacement) {
+    var matcher = com.google.re2j.Pattern.compile(pattern).matcher(text);
+    StringBuilder result = new StringBuilder();
+    for (int index = 0; index <= text.length(); ) {
+      boolean isMatch = matcher.find(index) && matcher.start() == index;
+      for (int pair = 0; isMatch && pair < replacement.length(); pair += 2) {
+        String value = replacement.substring(pair + 1, pair + 2);
+        result.append(
+            replacement.charAt(pair) == '$'
+                ? Objects.toString(matcher.group(Integer.parseInt(value)), "")
+                : value);
+      }
+      if (isMatch && matcher.end() > index) {
+        index = matcher.end();
+      } else if (index == text.length()) {
+        break;
+      } else {
+        result.appendCodePoint(text.codePointAt(index));
+        index = text.offsetByCodePoints(index, 1);
+      }
+    }
+    return result.toString();
   }
 
   private static String extractGroup(String text, String pattern, long group) {

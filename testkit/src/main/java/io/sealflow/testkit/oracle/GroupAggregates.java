@@ -7,9 +7,11 @@ import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expressions;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupAggregates {
   private final List<Aggregate> aggregates;
   private final Accumulator[] accumulators;
-  private final boolean roundsOnce;
+  private final boolean isRolling;
 
   private static final class Accumulator {
     long count;
@@ -27,6 +29,9 @@ final class GroupAggregates {
     @Nullable Object value;
 
     @Nullable Set<Object> distinctValues;
+
+    /** All values, for a function of {@link Statistics}. */
+    @Nullable List<Object> allValues;
 
     /**
      * For {@code lag}, the argument of the last record; for a float64 sum, the exact sum of its
@@ -39,9 +44,12 @@ final class GroupAggregates {
     this(aggregates, false);
   }
 
-  /** If {@code roundsOnce}, a float64 sum is the exact sum, rounded. */
-  GroupAggregates(List<Aggregate> aggregates, boolean roundsOnce) {
-    this.roundsOnce = roundsOnce;
+  /**
+   * If {@code isRolling}, a float64 sum is the exact sum, rounded, and every distinct count is
+   * exact.
+   */
+  GroupAggregates(List<Aggregate> aggregates, boolean isRolling) {
+    this.isRolling = isRolling;
     this.aggregates = aggregates;
     accumulators = new Accumulator[aggregates.size()];
     Arrays.setAll(accumulators, _ -> new Accumulator());
@@ -57,7 +65,7 @@ final class GroupAggregates {
 
   /**
    * Returns each aggregate's argument for {@code row}: null if the aggregate ignores the row, and
-   * for {@code lag} a tuple of one.
+   * for {@code lag} a tuple of one. With a sort key, it is a tuple of that and the argument.
    */
   static Tuple evaluateArguments(List<Aggregate> aggregates, Tuple row) {
     Interpreter interpreter = Interpreter.of(row);
@@ -69,6 +77,11 @@ final class GroupAggregates {
         arguments[index] = argument == null ? (Object) 1L : interpreter.evaluateNarrow(argument);
         if (aggregates.get(index).function() == AggregateFunction.LAG) {
           arguments[index] = Tuple.of(arguments[index]);
+        } else if (aggregates.get(index).function().hasSortKey()) {
+          Object key =
+              interpreter.evaluateNarrow(Objects.requireNonNull(aggregates.get(index).parameter()));
+          arguments[index] =
+              key == null || arguments[index] == null ? null : Tuple.of(key, arguments[index]);
         }
       }
     }
@@ -83,7 +96,7 @@ final class GroupAggregates {
         state.value = state.auxiliary;
         state.auxiliary = argument instanceof Tuple current ? current.get(0) : state.auxiliary;
       } else if (argument instanceof Double number
-          && roundsOnce
+          && isRolling
           && Expressions.isFloatSum(aggregates.get(index))) {
         addExactly(state, number);
       } else if (argument != null) {
@@ -118,7 +131,13 @@ final class GroupAggregates {
     state.count++;
     switch (function) {
       case COUNT, LAG -> {}
-      case COUNT_DISTINCT -> {
+      case VAR_POP, VAR_SAMP, APPROX_PERCENTILE, ARG_MIN, ARG_MAX -> {
+        if (state.allValues == null) {
+          state.allValues = new ArrayList<>();
+        }
+        state.allValues.add(argument);
+      }
+      case COUNT_DISTINCT, APPROX_COUNT_DISTINCT -> {
         if (state.distinctValues == null) {
           state.distinctValues = new HashSet<>();
         }
@@ -161,6 +180,12 @@ final class GroupAggregates {
       case COUNT -> (Object) state.count;
       case COUNT_DISTINCT ->
           (Object) (state.distinctValues == null ? 0L : (long) state.distinctValues.size());
+      case APPROX_COUNT_DISTINCT -> {
+        Set<Object> values = Objects.requireNonNullElse(state.distinctValues, Set.of());
+        yield isRolling ? values.size() : Statistics.estimateDistinctCount(aggregate, values);
+      }
+      case VAR_POP, VAR_SAMP, APPROX_PERCENTILE, ARG_MIN, ARG_MAX ->
+          state.allValues == null ? null : Statistics.computeValue(aggregate, state.allValues);
       case SUM, MIN, MAX, LAG -> state.value;
       case AVG ->
           state.value instanceof BigDecimal total

@@ -343,12 +343,14 @@ record SimulatedPipeline(
             largest: max(price)
             price_count: count(distinct price)
             previous: lag(price)
+            deviation: stddev(price)
+            median: approx_percentile(price, 0.5)
         bursts:
           type: aggregate
           input: priced
           by: [key]
           session: {time: event_time, gap: 150ms}
-          compute: {total: sum(price), event_count: count(*)}
+          compute: {total: sum(price), event_count: count(*), largest_id: "arg_max(event_id, price)", price_count: approx_count_distinct(price)}
         new_prices: {type: deduplicate, input: priced, by: [price], ttl: 1s}
         rates: {type: map, input: captures, select: {key: key, event_time: event_time, rate: amount * 0.001}}
         rated: {type: lookup, input: priced, stream: rates, on: [key], ttl: 2s}

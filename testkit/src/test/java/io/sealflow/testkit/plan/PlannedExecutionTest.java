@@ -110,6 +110,13 @@ class PlannedExecutionTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void statisticsMatchOracle(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkSeed(seed, RandomPipelines.generateStatistics(random), random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void functionsMatchOracle(long seed) {
     Random random = new Random(new Random(seed).nextLong());
     checkSeed(seed, RandomPipelines.generateFunctionCalls(random), random);

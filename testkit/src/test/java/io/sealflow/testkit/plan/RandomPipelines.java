@@ -161,6 +161,18 @@ final class RandomPipelines {
     return pipelines.generate(0);
   }
 
+  /** Returns a pipeline with components that have variances, sketches and sort keys. */
+  static String generateStatistics(Random random) {
+    RandomPipelines pipelines = new RandomPipelines(random);
+    pipelines.addSources();
+    pipelines.tryAdd("amounts", RandomDecimals.AMOUNTS);
+    for (int count = 0; count < 4; ) {
+      count +=
+          pipelines.tryAdd("d" + count, new RandomStatistics(random).createDefinition()) ? 1 : 0;
+    }
+    return pipelines.generate(0);
+  }
+
   /** Returns a pipeline with a chain of components behind calls of scalar functions. */
   static String generateFunctionCalls(Random random) {
     RandomPipelines pipelines = new RandomPipelines(random);
@@ -171,7 +183,7 @@ final class RandomPipelines {
         type: map, input: both, add: {part: "date_part('%s', ts + v * 9876543210, 'America/New_York')", \
         text: "date_format(ts + o * 3600000, 'yyyy-MM-dd HH:mm:ss.SSS', '+05:45')", \
         piece: "split_part(s || 'a' || s, 'a', v %% 4)", digits: "regexp_extract(s || id, '([0-9])([1-5])?', 2)", \
-        matches: "regexp_like(s, '^[a-b]')", angle: "degrees(atan2(-f, o)) + asin(v / 9.0) * acos(cos(f))", \
+        masked: "regexp_replace(s || id, '[0-4]|^', '*')", matches: "regexp_like(s, '^[a-b]')", angle: "degrees(atan2(-f, o)) + asin(v / 9.0) * acos(cos(f))", \
         slope: "sin(f) + tan(radians(v)) + atan(f)"}"""
             .formatted(part);
     if (!pipelines.tryAdd("calls", definition)) {

@@ -1,0 +1,58 @@
+package io.sealflow.operators.aggregate;
+
+import io.sealflow.api.Codec;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Growable arrays for sketches, whose heap the state store counts exactly. Element 0 is the number
+ * of used elements, itself included.
+ */
+final class SketchArrays {
+  static final Codec<long[]> CODEC =
+      new Codec<>() {
+        @Override
+        public void write(long[] array, DataOutput output) throws IOException {
+          ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * getEnd(array));
+          bytes.asLongBuffer().put(array, 0, getEnd(array));
+          output.writeInt(getEnd(array));
+          output.write(bytes.array());
+        }
+
+        @Override
+        public long[] read(DataInput input) throws IOException {
+          long[] array = new long[input.readInt()];
+          byte[] bytes = new byte[Long.BYTES * array.length];
+          input.readFully(bytes);
+          ByteBuffer.wrap(bytes).asLongBuffer().get(array);
+          return array;
+        }
+      };
+
+  private SketchArrays() {}
+
+  static int getEnd(long[] array) {
+    return (int) array[0];
+  }
+
+  /** Returns {@code array} or a larger copy, with {@code count} new elements at {@code index}. */
+  static long[] insertElements(long[] array, int index, int count) {
+    int end = getEnd(array);
+    long[] result =
+        end + count <= array.length ? array : Arrays.copyOf(array, end + end / 4 + 2 * count);
+    System.arraycopy(result, index, result, index + count, end - index);
+    result[0] = (long) end + count;
+    return result;
+  }
+
+  /** Returns {@code array} or a smaller copy, without {@code count} elements at {@code index}. */
+  static long[] removeElements(long[] array, int index, int count) {
+    int end = getEnd(array) - count;
+    System.arraycopy(array, index + count, array, index, end - index);
+    array[0] = end;
+    return end < array.length / 4 ? Arrays.copyOf(array, 2 * end) : array;
+  }
+}
