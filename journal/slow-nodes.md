@@ -43,7 +43,7 @@ A cold process has never kept up, and one that catches up gains. Only when all t
 
 - A slow server keeps its readers if both other replicas are more than 85% busy.
 - A return to a server that is still slow costs its zone about half a second, after 3, 13, 50 and 200 s.
-- A slow disk or network has been tested only in the simulator.
+- Readers cannot leave a log whose three replicas are all slow. That takes a roll, and its backlog stays on the slow nodes.
 
 ## What only more machines can answer
 
@@ -55,3 +55,26 @@ A cold process has never kept up, and one that catches up gains. Only when all t
 
 The smallest cluster for 2 to 4 has 24 one-core machines: 3 controllers, 12 ingest nodes, 6 workers and 3 for the [distributed benchmark](../docs/benchmarks.md#several-machines), with `main` at 2M events/s and `--time-scale 3600`.
 Slow one ingest node of each zone in turn by busy loops, by 20 IOPS and by 10 Mbit/s, and read `output_stall_ms_by_second`. Question 1 needs more than 16 ingest nodes in a zone, where rounds begin to grow: about 120 machines with 32 in each.
+
+## On separate machines
+
+Three runs of `main` at `fa6f5d33` on one-core machines with mutual TLS, all verified. Figures are the longest lateness in each phase.
+
+| Machines | Fault | Outputs | Acknowledgements |
+|---|---|---|---|
+| 24 servers with 12 ingest nodes; 2M events/s, a window each second | None | 0.18 s | |
+| | One ingest node of each zone at 20 IOPS | 0.50 s | 0.33 s |
+| | The same at 10 Mbit/s | 0.66 s | 0.26 s |
+| 150 servers with 96 ingest nodes and 16 shards; 12M events/s, a window every 3 s | None | 0.4 to 0.9 s, and single windows of 1.3 to 2.6 s | 0.3 s |
+| | One ingest node of each zone runs for 10% of the time, for 30 s. They are not neighbors in the cluster file | 1.5 s for the first window, then 0.5 to 0.9 s | 0.2 s |
+| | Three neighbors do so for 70 s | **20 s**, and current 32 s after the start, while they were still slow | 0.3 s |
+| | Six neighbors do so for 30 s | **29 s**, and current 20 s after the end | **3.6 s** |
+| | One worker of each zone does so for 40 s | 1.5 s once, otherwise under 0.8 s | 0.3 s |
+| | Ten machines of one zone are cut off | 0.8 s, and 2.5 and 2.7 s once each, at the times of shard moves | 0.5 s |
+
+The median ingest machine was 64% busy and the busiest 90%, of which its host withheld up to 44 points. So the thresholds of 85% and 90% leave room, and a slow disk or link behaves as in the simulator.
+
+- **Wrong guess: busy loops slow a node.** Eight beside it changed nothing (0.22 and 0.41 s). The later runs stop and continue the process instead.
+- **Wrong guess: any node of each zone will do.** New logs go to the nodes with the fewest segments, so three neighbors in the cluster file tend to hold the same logs. That reading comes from the placement rule; the runs did not record each log's nodes.
+  Such fixed triples make it rare that two slow machines share a log.
+- **Wrong guess: long rounds need a longer avoidance.** In the simulator, with the rounds of 180 shards and one node of each zone at 8 or 16 ms a task, single windows were up to 2.9 s late during the first 35 s. Scaling the avoidance with the round changed none of those, and was withdrawn.
