@@ -1,6 +1,6 @@
 package io.sealflow.cli;
 
-import io.sealflow.protocol.wire.Release;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +21,7 @@ final class BuildVersion implements IVersionProvider {
             .map(File::new)
             .filter(file -> file.getName().matches("sealflow-.*\\.jar"))
             .toList();
-    return new String[] {"sealflow " + Release.VERSION + " (build " + computeBuildId(jars) + ")"};
+    return new String[] {"sealflow " + SoftwareRelease.CURRENT + ", build " + computeBuildId(jars)};
   }
 
   /** Leaves out the order and times of entries, and the metadata that the build tool adds. */

@@ -2,7 +2,7 @@ package io.sealflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.wire.Release;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,14 +23,19 @@ class BuildVersionTest {
 
   @Test
   void artifactsHaveTheVersionThatTheCommandPrints() throws IOException {
-    assertThat(new BuildVersion().getVersion()[0]).startsWith("sealflow " + Release.VERSION + " ");
+    assertThat(new BuildVersion().getVersion()[0])
+        .startsWith("sealflow " + SoftwareRelease.CURRENT.version() + " ");
     for (String file : List.of("../pom.xml", "../examples/custom-component/pom.xml")) {
-      assertThat(Path.of(file)).content().contains("<version>" + Release.VERSION + "</version>");
+      assertThat(Path.of(file))
+          .content()
+          .contains("<version>" + SoftwareRelease.CURRENT.version() + "</version>");
     }
     assertThat(Path.of("../python/pyproject.toml"))
         .content()
-        .contains("version = \"" + Release.VERSION + "\"");
-    assertThat(Path.of("../CHANGELOG.md")).content().contains(" " + Release.VERSION);
+        .contains("version = \"" + SoftwareRelease.CURRENT.version() + "\"");
+    assertThat(Path.of("../CHANGELOG.md"))
+        .content()
+        .contains(" " + SoftwareRelease.CURRENT.version());
   }
 
   private String computeId(int classContent, long buildMillis) throws IOException {

@@ -1,7 +1,9 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.wire.Checksums;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -25,7 +28,13 @@ import org.slf4j.LoggerFactory;
 
 /** A node's directory, which one process locks and which records its owner and format. */
 final class DataDirectory {
-  static final int FORMAT_VERSION = 6;
+  /** A directory's format version is its feature level plus this. */
+  private static final int VERSION_OFFSET = 2;
+
+  /** That of a new directory, until its node learns of a higher feature level. */
+  private static final int MIN_FORMAT_VERSION = SoftwareRelease.CURRENT.minLevel() + VERSION_OFFSET;
+
+  private static final int MAX_FORMAT_VERSION = SoftwareRelease.CURRENT.maxLevel() + VERSION_OFFSET;
 
   /** That of release c5113af, which would misread later files and ignore revocations. */
   private static final int RELEASED_FORMAT_VERSION = 3;
@@ -47,6 +56,9 @@ final class DataDirectory {
 
   private final Path path;
 
+  /** The lines of the identity that name the cluster and the node, once it is claimed. */
+  private String ownerLines = "";
+
   /** Keeps the lock reachable; closing its channel would release it. */
   private @Nullable FileLock lock;
 
@@ -61,11 +73,14 @@ final class DataDirectory {
   /**
    * Creates or validates the directory, and locks it until this process ends. A directory of an
    * unknown format, or of another cluster or node, is refused unchanged. One of an earlier release
-   * gets this release's version.
+   * gets this release's lowest feature level, unless it has a higher one.
    */
   void claim(String clusterId, int nodeId) throws IOException {
-    String fields =
-        formatVersionLine(FORMAT_VERSION) + "cluster=" + clusterId + "\nnode=" + nodeId + "\n";
+    int level = findFeatureLevel().orElse(0);
+    int version =
+        SoftwareRelease.CURRENT.supports(level) ? level + VERSION_OFFSET : MIN_FORMAT_VERSION;
+    ownerLines = "cluster=" + clusterId + "\nnode=" + nodeId + "\n";
+    String fields = formatVersionLine(version) + ownerLines;
     String identity = appendChecksum(fields);
     Path identityFile = path.resolve(IDENTITY_FILE);
     String ownerName = OWNER_PREFIX + clusterId + "-" + nodeId;
@@ -107,6 +122,28 @@ final class DataDirectory {
       DurableFiles.syncPath(path);
     }
     DurableFiles.syncPath(parent);
+  }
+
+  /** Returns the level that {@code identity} names, unless that is absent or fails its checksum. */
+  OptionalInt findFeatureLevel() {
+    String identity = readOptionalFile(IDENTITY_FILE);
+    Matcher version = VERSION_LINE.matcher(identity);
+    boolean hasChecksum = identity.equals(appendChecksum(removeChecksum(identity)));
+    int level = version.lookingAt() ? Integer.parseInt(version.group(1)) - VERSION_OFFSET : 0;
+    return hasChecksum || (level > 0 && level < WireWriter.BASE_REVISION)
+        ? OptionalInt.of(level)
+        : OptionalInt.empty();
+  }
+
+  /** From now on, a release that lacks {@code level} refuses this claimed directory. */
+  void storeFeatureLevel(int level) {
+    String fields = formatVersionLine(level + VERSION_OFFSET) + ownerLines;
+    try {
+      DurableFiles.replaceFile(
+          path.resolve(IDENTITY_FILE), appendChecksum(fields).getBytes(StandardCharsets.UTF_8));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Records that the owning process has joined the cluster. */
@@ -195,7 +232,7 @@ final class DataDirectory {
       return !actual.equals(appendChecksum(removeChecksum(actual)));
     }
     Matcher version = VERSION_LINE.matcher(actual);
-    if (version.lookingAt() && Integer.parseInt(version.group(1)) > FORMAT_VERSION) {
+    if (version.lookingAt() && Integer.parseInt(version.group(1)) > MAX_FORMAT_VERSION) {
       return false;
     }
     return !IDENTITY_SYNTAX.matcher(actual).matches() || findOnlyDifference(actual, expected) >= 0;
@@ -212,10 +249,11 @@ final class DataDirectory {
       return false;
     }
     List<String> candidates =
-        IntStream.range(RELEASED_FORMAT_VERSION, FORMAT_VERSION)
+        IntStream.range(RELEASED_FORMAT_VERSION, MIN_FORMAT_VERSION)
             .mapToObj(
                 version ->
-                    expected.replace(formatVersionLine(FORMAT_VERSION), formatVersionLine(version)))
+                    expected.replace(
+                        formatVersionLine(MIN_FORMAT_VERSION), formatVersionLine(version)))
             .toList();
     return !candidates.contains(actual)
         && candidates.stream()
@@ -246,19 +284,29 @@ final class DataDirectory {
 
   private void checkIdentity(String actual, String expected) throws IOException {
     String upgraded = actual;
-    for (int version = RELEASED_FORMAT_VERSION; version < FORMAT_VERSION; version++) {
-      upgraded = upgraded.replace(formatVersionLine(version), formatVersionLine(FORMAT_VERSION));
+    for (int earlier = RELEASED_FORMAT_VERSION; earlier < MIN_FORMAT_VERSION; earlier++) {
+      upgraded =
+          upgraded.replace(formatVersionLine(earlier), formatVersionLine(MIN_FORMAT_VERSION));
     }
     if (!upgraded.equals(expected)) {
-      boolean isSameFormat = upgraded.startsWith(formatVersionLine(FORMAT_VERSION));
+      boolean isSameFormat = upgraded.startsWith(expected.substring(0, expected.indexOf('\n') + 1));
       throw new IOException(
-          "the data directory %s %s: it has [%s], but [%s] is expected"
+          "the data directory %s %s: it has [%s], but [%s] is expected%s"
               .formatted(
                   path,
                   isSameFormat ? "belongs to another cluster or node" : "has an unknown format",
                   actual.strip().replace('\n', ' '),
-                  expected.strip().replace('\n', ' ')));
+                  expected.strip().replace('\n', ' '),
+                  describeLaterLevel()));
     }
+  }
+
+  private String describeLaterLevel() {
+    int level = findFeatureLevel().orElse(0);
+    return level > SoftwareRelease.CURRENT.maxLevel()
+        ? ". The upgrade was finished, and "
+            + SoftwareRelease.CURRENT.describeMismatch("this node", level)
+        : "";
   }
 
   private static String formatVersionLine(int version) {

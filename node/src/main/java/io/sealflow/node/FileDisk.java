@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.FileMapping;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,19 +125,31 @@ final class FileDisk implements Disk {
   private final Executor syncThreads;
   private final Consumer<Throwable> onFailure;
   private final FileStore store;
+  private final IntSupplier featureLevel;
   private final BackgroundQueue directoryQueue = new BackgroundQueue();
+
+  /** Opens an existing directory that no earlier release will read. */
+  FileDisk(Path directory, Executor loop, Executor syncThreads, Consumer<Throwable> onFailure) {
+    this(directory, loop, syncThreads, onFailure, SoftwareRelease.CURRENT::maxLevel);
+  }
 
   /**
    * Opens an existing directory.
    *
    * @param onFailure receives a failed sync, on any thread, and must stop the node
    */
-  FileDisk(Path directory, Executor loop, Executor syncThreads, Consumer<Throwable> onFailure) {
+  FileDisk(
+      Path directory,
+      Executor loop,
+      Executor syncThreads,
+      Consumer<Throwable> onFailure,
+      IntSupplier featureLevel) {
     this(
         directory,
         loop,
         syncThreads,
         onFailure,
+        featureLevel,
         callUnchecked(() -> Files.getFileStore(directory)));
   }
 
@@ -144,7 +158,9 @@ final class FileDisk implements Disk {
       Executor loop,
       Executor syncThreads,
       Consumer<Throwable> onFailure,
+      IntSupplier featureLevel,
       FileStore store) {
+    this.featureLevel = featureLevel;
     this.directory = directory;
     this.loop = loop;
     this.syncThreads = syncThreads;
@@ -188,7 +204,7 @@ final class FileDisk implements Disk {
   public Disk openDirectory(String name) {
     Path child = directory.resolve(name);
     runUnchecked(() -> DurableFiles.createDirectories(child));
-    return new FileDisk(child, loop, syncThreads, onFailure, store);
+    return new FileDisk(child, loop, syncThreads, onFailure, featureLevel, store);
   }
 
   @Override
@@ -258,6 +274,11 @@ final class FileDisk implements Disk {
   @Override
   public void syncDirectory(Runnable onDurable) {
     directoryQueue.submit(this::syncNames, onDurable);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel.getAsInt();
   }
 
   @Override

@@ -24,10 +24,13 @@ import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.FeatureLevel;
 import io.sealflow.transport.NettyEventLoop;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.worker.WorkerSettings;
@@ -106,6 +109,8 @@ public final class NodeServer {
             .map(node -> new NodeServer(cluster, node, nodes.size(), heapMonitor))
             .toList();
     Credential credential = Credential.read(cluster.getCredentialFile("node"));
+    servers.forEach(
+        server -> RunningReleaseCheck.checkCluster(cluster, credential, server.directory));
     long restoredBytes = 0;
     for (NodeServer server : servers) {
       server.directory.claim(credential.getClusterId(), server.node.id());
@@ -141,15 +146,23 @@ public final class NodeServer {
 
   private void start(Credential credential) throws IOException {
     CredentialGuard guard = new CredentialGuard(cluster, credential, directory.getPath());
+    FeatureLevel level =
+        new FeatureLevel(
+            SoftwareRelease.CURRENT,
+            directory.findFeatureLevel().orElseThrow(),
+            directory::storeFeatureLevel);
     NettyNetwork network =
-        NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations());
+        NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations(), level);
+    network.setMismatchListener(reason -> haltProcess(new ClusterException(reason)));
     ExecutorService backgroundThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("background-", 0).daemon().factory());
     if (node.roles().contains(NodeRole.INGEST)) {
       backgroundThreads.execute(FailoverWarmUp::linkMessageCode);
     }
-    Disk disk = new FileDisk(directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess);
+    Disk disk =
+        new FileDisk(
+            directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess, level::get);
     long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     NodeContext context = new NodeContext(node, incarnation, loop, network, disk, metrics);
     NodeAssembly.Configuration configuration =

@@ -27,8 +27,8 @@ class DataDirectoryTest {
     "1, def, 1, has an unknown format",
     "3, def, 1, belongs to another cluster or node",
     "99, abc, 1, has an unknown format",
-    DataDirectory.FORMAT_VERSION + ", def, 1, belongs to another cluster or node",
-    DataDirectory.FORMAT_VERSION + ", abc, 2, belongs to another cluster or node"
+    "6, def, 1, belongs to another cluster or node",
+    "6, abc, 2, belongs to another cluster or node"
   })
   void refusesAForeignDirectoryUnchanged(int format, String clusterId, int nodeId, String reason)
       throws IOException {

@@ -58,6 +58,7 @@ final class MessageFuzzer {
 
   private byte[] createRandomBytes() {
     WireWriter writer = new WireWriter();
+    writer.writeByte(writer.getRevision());
     writer.writeUnsigned(pickElement(messageIds));
     for (int index = 0; index < RANDOM_TOKEN_COUNT; index++) {
       writeToken(writer);

@@ -3,6 +3,7 @@ package io.sealflow.simulator;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.FileMapping;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -148,6 +149,11 @@ final class MountedDirectory implements Disk {
   public void syncDirectory(Runnable onDurable) {
     long changeCount = directory.getChangeCount();
     scheduleSync(directory, () -> directory.completeSync(changeCount), onDurable);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return SoftwareRelease.CURRENT.maxLevel();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -35,8 +36,13 @@ final class SimulatedEndpoint implements Network {
     @Override
     public void send(Message message) {
       if (!loop.isStopped()) {
-        network.send(process.getAddress(), address, message);
+        network.send(process.getAddress(), address, message, featureLevel);
       }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return featureLevel;
     }
 
     @Override
@@ -80,6 +86,7 @@ final class SimulatedEndpoint implements Network {
   private final SimulatedLoop loop;
   private final Map<Integer, SimulatedPeer> peers = new HashMap<>();
   private final MessageDispatcher dispatcher = new MessageDispatcher();
+  private int featureLevel = SoftwareRelease.CURRENT.minLevel();
 
   SimulatedEndpoint(SimulatedNetwork network, SimulatedProcess process, SimulatedLoop loop) {
     this.network = network;
@@ -97,6 +104,16 @@ final class SimulatedEndpoint implements Network {
     dispatcher.setHandler(type, handler);
   }
 
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  @Override
+  public void raiseFeatureLevel(int level) {
+    featureLevel = Math.max(featureLevel, level);
+  }
+
   SimulatedLoop getLoop() {
     return loop;
   }
@@ -106,7 +123,9 @@ final class SimulatedEndpoint implements Network {
   }
 
   void receive(int senderAddress, byte[] encodedMessage) {
-    Message message = MessageCodec.decode(new WireReader(encodedMessage));
+    WireReader reader = new WireReader(encodedMessage);
+    Message message = MessageCodec.decode(reader);
+    raiseFeatureLevel(reader.getRevision());
     dispatchMessage(getPeer(senderAddress), message);
   }
 

@@ -178,9 +178,9 @@ public final class SimulatedNetwork {
         : transfer.startPosition + (long) ((nowNanos - transfer.startNanos) / link.nanosPerByte);
   }
 
-  void send(int sender, int receiver, Message message) {
+  void send(int sender, int receiver, Message message, int featureLevel) {
     writer.reset();
-    MessageCodec.encode(message, writer);
+    MessageCodec.encode(message, writer.setRevision(featureLevel));
     if (writer.size() > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           message.getClass().getName() + " has " + writer.size() + " bytes");

@@ -15,6 +15,7 @@ import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -29,14 +30,11 @@ import org.jspecify.annotations.Nullable;
  * after the hellos, at a point where no other bytes are in flight.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-  /** Covers the frames and the layout of every message. */
-  static final int WIRE_VERSION = 8;
-
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
   private static final RecordCodec<Hello> HELLO_CODEC = RecordCodec.of(Hello.class);
 
   /**
-   * Follows the wire version in the first frame. {@code refusal} concerns the receiver's
+   * Follows the {@link ReleaseGreeting} in the first frame. {@code refusal} concerns the receiver's
    * credential.
    */
   private record Hello(
@@ -63,6 +61,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable RemotePeer peer;
   private @Nullable Principal principal;
   private List<X509Certificate> chain = List.of();
+  private @Nullable SoftwareRelease release;
   private long unsentBytes;
 
   /** Sets up {@code channel}; {@code dialedPeer} is null if it was accepted. */
@@ -126,6 +125,33 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       close(refusal);
     }
     return refusal == null;
+  }
+
+  /** Closes the connection and returns false if the other end lacks this node's feature level. */
+  boolean checkRelease() {
+    String mismatch =
+        network.isClient() || release == null || release.supports(network.getFeatureLevel())
+            ? null
+            : release.describeMismatch(describePeer(), network.getFeatureLevel());
+    if (mismatch != null) {
+      network.warnOfMismatch(mismatch);
+      close(mismatch);
+    }
+    return mismatch == null;
+  }
+
+  /** Returns null unless the other end is a client that does not support {@code featureLevel}. */
+  @Nullable String describeOutdatedClient(int featureLevel) {
+    return peer != null
+            && peer.getNodeId() == Peer.CLIENT_NODE_ID
+            && release != null
+            && !release.supports(featureLevel)
+        ? describePeer() + " runs " + release
+        : null;
+  }
+
+  private String describePeer() {
+    return principal + " at " + ((InetSocketAddress) channel.remoteAddress()).getHostString();
   }
 
   void close(String reason) {
@@ -195,7 +221,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void sendHello() {
     WireWriter body = new WireWriter();
-    body.writeUnsigned(WIRE_VERSION);
+    network.getLevel().createGreeting().write(body);
     HELLO_CODEC.encode(
         new Hello(
             network.getLocalNodeId(),
@@ -216,16 +242,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (!isDialed) {
       sendHello();
     }
-    long version = frame.readUnsigned();
-    if (version != WIRE_VERSION) {
-      throw new WireFormatException(
-          "the peer uses wire version " + version + ", but this build uses " + WIRE_VERSION);
+    ReleaseGreeting greeting = ReleaseGreeting.read(frame);
+    release = greeting.release();
+    if (!greeting.precedesHello()) {
+      acceptRelease(greeting);
+      close("its release has no feature levels");
+      return;
     }
     Hello hello = HELLO_CODEC.decode(frame);
     if (!acceptCredentials(hello, remote)) {
       return;
     }
     network.addConnection(this);
+    if (!acceptNodeId(hello, remote) || !acceptRelease(greeting)) {
+      return;
+    }
+    if (isDialed) {
+      network.getAddresses().addControllerAddresses(hello.controllerAddresses);
+      if (network.isClient() && remote.role() == Principal.Role.NODE) {
+        network.raiseFeatureLevel(greeting.featureLevel());
+      }
+    }
+    if (!hello.requiresEncryption && !requiresEncryption()) {
+      channel.pipeline().remove(tls);
+    }
+    if (peer == null) {
+      peer = network.acceptPeer(hello.nodeId);
+      state = State.AWAITING_CONFIRMATION;
+    } else {
+      writeFrame(new WireWriter());
+      becomeReady(peer, remote);
+    }
+  }
+
+  /** Closes the connection and returns false if the other end is in a copy of the cluster. */
+  private boolean acceptNodeId(Hello hello, Principal remote) {
     if (hello.nodeId != Peer.CLIENT_NODE_ID && remote.role() != Principal.Role.NODE) {
       throw new WireFormatException(remote + " claims to be node " + hello.nodeId);
     }
@@ -238,21 +289,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       close(
           "its registered address belongs to another copy of the cluster, with the controllers "
               + hello.controllerAddresses);
-      return;
+      return false;
     }
-    if (isDialed) {
-      network.getAddresses().addControllerAddresses(hello.controllerAddresses);
+    return true;
+  }
+
+  /** Closes the connection and returns false if one end lacks the feature level of the other. */
+  private boolean acceptRelease(ReleaseGreeting greeting) {
+    String mismatch = peer == null ? null : network.getLevel().findOwnMismatch(greeting);
+    if (peer != null && mismatch != null) {
+      close(mismatch);
+      network.reportMismatch(peer.getNodeId(), greeting, mismatch);
+      return false;
     }
-    if (!hello.requiresEncryption && !requiresEncryption()) {
-      channel.pipeline().remove(tls);
-    }
-    if (peer == null) {
-      peer = network.acceptPeer(hello.nodeId);
-      state = State.AWAITING_CONFIRMATION;
-    } else {
-      writeFrame(new WireWriter());
-      becomeReady(peer, remote);
-    }
+    return checkRelease();
   }
 
   /** Closes the connection and returns false if either end refuses the other's credential. */

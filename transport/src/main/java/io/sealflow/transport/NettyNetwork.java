@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.control.AdminRequests.RevocationUpdate;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,6 +49,7 @@ public final class NettyNetwork implements Network {
   private static final int MAX_INITIAL_FAILURES = 8;
   private static final Duration CONNECTION_POLL_DELAY = Duration.ofMillis(5);
   private static final Duration MAJORITY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MISMATCH_WARNING_INTERVAL = Duration.ofMinutes(1);
 
   /** Netty's default resolver would block the loop. Each peer has at most one lookup running. */
   private static final Executor RESOLVER_THREADS =
@@ -64,13 +67,21 @@ public final class NettyNetwork implements Network {
   private final KnownRevocations knownRevocations;
   private final List<X509Certificate> localChain;
   private final Set<Integer> refusingNodeIds = new HashSet<>();
+  private final FeatureLevel level;
+  private final Set<String> loggedMismatches = new HashSet<>();
+  private Consumer<String> mismatchListener = reason -> {};
   private Consumer<String> refusalListener = reason -> {};
   private IntConsumer dialFailureListener = nodeId -> {};
   private Function<NodeSpec, InetSocketAddress> resolver =
       node -> new InetSocketAddress(node.host(), node.port());
 
   private NettyNetwork(
-      NettyEventLoop loop, ClusterFile cluster, int localNodeId, Credential credential) {
+      NettyEventLoop loop,
+      ClusterFile cluster,
+      int localNodeId,
+      Credential credential,
+      FeatureLevel level) {
+    this.level = level;
     this.loop = loop;
     this.localNodeId = localNodeId;
     isLoopbackEncrypted = cluster.isLoopbackEncrypted();
@@ -86,7 +97,13 @@ public final class NettyNetwork implements Network {
   /** Creates the network of a client, which refuses the revocations beside the credentials. */
   public static NettyNetwork createClient(
       NettyEventLoop loop, ClusterFile cluster, Credential credential) {
-    NettyNetwork network = new NettyNetwork(loop, cluster, Peer.CLIENT_NODE_ID, credential);
+    return createClient(loop, cluster, credential, FeatureLevel.createTransient());
+  }
+
+  /** As the other {@code createClient}, for the release and the initial value of {@code level}. */
+  public static NettyNetwork createClient(
+      NettyEventLoop loop, ClusterFile cluster, Credential credential, FeatureLevel level) {
+    NettyNetwork network = new NettyNetwork(loop, cluster, Peer.CLIENT_NODE_ID, credential, level);
     network.setRevocations(RevocationFiles.readForClient(cluster));
     return network;
   }
@@ -94,7 +111,8 @@ public final class NettyNetwork implements Network {
   /** Creates the network of {@code node} and binds its port. Not for the loop's own thread. */
   public static NettyNetwork listen(
       NettyEventLoop loop, ClusterFile cluster, NodeSpec node, Credential credential) {
-    return listen(loop, cluster, node, credential, Revocations.NONE);
+    return listen(
+        loop, cluster, node, credential, Revocations.NONE, FeatureLevel.createTransient());
   }
 
   /** As the other {@code listen}, refusing {@code revocations} from the first connection on. */
@@ -103,12 +121,13 @@ public final class NettyNetwork implements Network {
       ClusterFile cluster,
       NodeSpec node,
       Credential credential,
-      Revocations revocations) {
+      Revocations revocations,
+      FeatureLevel level) {
     if (credential.getPrincipal().role() != Principal.Role.NODE) {
       throw new IllegalArgumentException(
           "a node needs a node credential, but has " + credential.getPrincipal());
     }
-    NettyNetwork network = new NettyNetwork(loop, cluster, node.id(), credential);
+    NettyNetwork network = new NettyNetwork(loop, cluster, node.id(), credential, level);
     network.setRevocations(revocations);
     String host = cluster.getListenHost(node);
     ChannelFuture bound =
@@ -153,9 +172,56 @@ public final class NettyNetwork implements Network {
     return result;
   }
 
+  /**
+   * Completes when each of {@code nodeIds} is connected or has failed, or after {@code timeout}.
+   * May be called from any thread.
+   */
+  public CompletableFuture<Void> dialOnce(List<Integer> nodeIds, Duration timeout) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          List<RemotePeer> dialed = nodeIds.stream().map(this::getRemotePeer).toList();
+          dialed.forEach(RemotePeer::connect);
+          loop.schedule(timeout, () -> result.complete(null));
+          EventLoop.Timer timer =
+              loop.scheduleRepeating(
+                  CONNECTION_POLL_DELAY,
+                  () -> {
+                    if (dialed.stream().allMatch(RemotePeer::hasAnsweredOrFailed)) {
+                      result.complete(null);
+                    }
+                  });
+          var unused = result.thenRun(timer::cancel);
+        });
+    return result;
+  }
+
   @Override
   public Peer getPeer(int nodeId) {
     return getRemotePeer(nodeId);
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return level.get();
+  }
+
+  /** Also closes the connections of the releases that lack {@code newLevel}. */
+  @Override
+  public void raiseFeatureLevel(int newLevel) {
+    if (level.raise(newLevel)) {
+      List.copyOf(connections).forEach(Connection::checkRelease);
+    }
+  }
+
+  @Override
+  public List<String> findOutdatedClients(int featureLevel) {
+    return connections.stream()
+        .map(connection -> connection.describeOutdatedClient(featureLevel))
+        .filter(Objects::nonNull)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Override
@@ -203,6 +269,14 @@ public final class NettyNetwork implements Network {
     refusalListener = listener;
   }
 
+  /**
+   * Calls {@code listener} with the reason whenever this client cannot run at the feature level of
+   * a node, or when this node is too old for the cluster.
+   */
+  public void setMismatchListener(Consumer<String> listener) {
+    mismatchListener = listener;
+  }
+
   /** Calls {@code listener} with the id of each node that could not be dialed. */
   public void setDialFailureListener(IntConsumer listener) {
     dialFailureListener = listener;
@@ -223,12 +297,36 @@ public final class NettyNetwork implements Network {
     return knownRevocations.findRefusal(chain);
   }
 
+  /** A node that is too new keeps running, or one forgotten old node could stop a cluster. */
+  void reportMismatch(int nodeId, ReleaseGreeting node, String reason) {
+    if (isClient()) {
+      mismatchListener.accept(reason);
+      reportRefusal(nodeId, reason);
+    } else if (level.isOutdatedBy(node) && confirmRefusal(nodeId)) {
+      mismatchListener.accept(reason);
+    } else {
+      warnOfMismatch("node %d runs %s; %s".formatted(nodeId, node.release(), reason));
+    }
+  }
+
+  /** A refused peer dials several times a second. */
+  void warnOfMismatch(String reason) {
+    if (loggedMismatches.add(reason)) {
+      LOGGER.warn("Refusing a connection: {}", reason);
+      loop.schedule(MISMATCH_WARNING_INTERVAL, () -> loggedMismatches.remove(reason));
+    }
+  }
+
   void reportRefusal(int nodeId, String reason) {
-    refusingNodeIds.removeIf(otherId -> getRemotePeer(otherId).isConnected());
-    refusingNodeIds.add(nodeId);
-    if (refusingNodeIds.size() > 1 || connections.isEmpty()) {
+    if (confirmRefusal(nodeId)) {
       refusalListener.accept(reason);
     }
+  }
+
+  private boolean confirmRefusal(int nodeId) {
+    refusingNodeIds.removeIf(otherId -> getRemotePeer(otherId).isConnected());
+    refusingNodeIds.add(nodeId);
+    return refusingNodeIds.size() > 1 || connections.isEmpty();
   }
 
   /** An expired credential fails in the TLS handshake, before a hello could name the reason. */
@@ -254,6 +352,14 @@ public final class NettyNetwork implements Network {
 
   NodeAddresses getAddresses() {
     return addresses;
+  }
+
+  FeatureLevel getLevel() {
+    return level;
+  }
+
+  boolean isClient() {
+    return localNodeId == Peer.CLIENT_NODE_ID;
   }
 
   int getLocalNodeId() {
@@ -326,6 +432,13 @@ public final class NettyNetwork implements Network {
         throw new WireFormatException(
             principal + " may not send " + message.getClass().getSimpleName());
       }
+      if (frame.getRevision() > level.get()) {
+        if (sender.getNodeId() == Peer.CLIENT_NODE_ID || principal.role() != Principal.Role.NODE) {
+          // The client has learned of the level first, and repeats its message.
+          continue;
+        }
+        loop.runGuarded(() -> raiseFeatureLevel(frame.getRevision()));
+      }
       dispatchMessage(sender, message);
     }
   }
@@ -368,8 +481,7 @@ public final class NettyNetwork implements Network {
     if (connectedCount > 0
         && (connectedCount > candidates.size() / 2
             || nowNanos > Math.min(deadlineNanos, majorityDeadlineNanos)
-            || candidates.stream()
-                .allMatch(peer -> peer.isConnected() || peer.getFailureCount() > 0))) {
+            || candidates.stream().allMatch(RemotePeer::hasAnsweredOrFailed))) {
       result.complete(null);
     } else if (nowNanos > deadlineNanos
         || candidates.stream().allMatch(peer -> peer.getFailureCount() >= MAX_INITIAL_FAILURES)) {

@@ -4,6 +4,7 @@ import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.FeatureLevelException;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
@@ -60,7 +61,12 @@ final class RemotePeer implements Peer {
       return;
     }
     int previousSize = pending.size();
-    MessageCodec.encode(message, pending);
+    try {
+      MessageCodec.encode(message, pending.setRevision(getFeatureLevel()));
+    } catch (FeatureLevelException refusal) {
+      pending.truncate(previousSize);
+      throw refusal;
+    }
     if (pending.size() > FrameDecoder.MAX_FRAME_BYTES) {
       String reason =
           "a %s needs a frame of %d bytes, but the limit is %d"
@@ -84,6 +90,11 @@ final class RemotePeer implements Peer {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return network.getFeatureLevel();
+  }
+
+  @Override
   public boolean isWritable() {
     Connection connection = getConnection();
     return connection == null
@@ -104,6 +115,10 @@ final class RemotePeer implements Peer {
 
   boolean isConnected() {
     return getConnection() != null;
+  }
+
+  boolean hasAnsweredOrFailed() {
+    return isConnected() || failureCount > 0;
   }
 
   int getFailureCount() {

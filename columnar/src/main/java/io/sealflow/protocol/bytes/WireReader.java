@@ -8,7 +8,7 @@ public final class WireReader {
   private final byte[] buffer;
   private final int limit;
   private int position;
-  private int revision = Integer.MAX_VALUE;
+  private int revision = WireWriter.BASE_REVISION;
 
   public WireReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -86,7 +86,7 @@ public final class WireReader {
     return position - count;
   }
 
-  /** Returns the revision of the record layouts in the buffer; by default the latest. */
+  /** Returns the revision of the record layouts in the buffer. */
   public int getRevision() {
     return revision;
   }

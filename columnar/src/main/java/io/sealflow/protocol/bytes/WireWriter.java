@@ -5,10 +5,15 @@ import java.util.Arrays;
 
 /** A growing, reusable output buffer. */
 public final class WireWriter {
+  /** The first feature level, at which every format stays that does not store its level. */
+  public static final int BASE_REVISION = 4;
+
   private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] buffer;
   private int size;
+  private int revision = BASE_REVISION;
+  private boolean hasRevision;
 
   public WireWriter() {
     this(128);
@@ -16,6 +21,22 @@ public final class WireWriter {
 
   public WireWriter(int capacity) {
     buffer = new byte[capacity];
+  }
+
+  /** Returns the revision of the record layouts to write. */
+  public int getRevision() {
+    return revision;
+  }
+
+  /** Returns whether {@link #setRevision} has been called. */
+  public boolean hasRevision() {
+    return hasRevision;
+  }
+
+  public WireWriter setRevision(int newRevision) {
+    revision = newRevision;
+    hasRevision = true;
+    return this;
   }
 
   public void writeByte(int value) {

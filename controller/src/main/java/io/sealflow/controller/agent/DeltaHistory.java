@@ -27,7 +27,7 @@ final class DeltaHistory {
   private long totalBytes;
 
   /** Records the change that created {@code version}. A snapshot restarts the history. */
-  void addChange(long version, MetadataChange change) {
+  void addChange(long version, MetadataChange change, int featureLevel) {
     MetadataDelta delta = change.delta();
     if (delta == null) {
       encodings.clear();
@@ -37,7 +37,7 @@ final class DeltaHistory {
     }
     Map<MetadataScope, byte[]> byScope = new EnumMap<>(MetadataScope.class);
     for (MetadataScope scope : MetadataScope.values()) {
-      byScope.put(scope, encode(delta, scope));
+      byScope.put(scope, encode(delta, scope, featureLevel));
     }
     encodings.put(version, byScope);
     totalBytes += getByteCount(byScope);
@@ -76,9 +76,9 @@ final class DeltaHistory {
     return byScope.values().stream().mapToLong(bytes -> bytes.length).sum();
   }
 
-  private static byte[] encode(MetadataDelta delta, MetadataScope scope) {
+  private static byte[] encode(MetadataDelta delta, MetadataScope scope, int featureLevel) {
     if (scope == MetadataScope.NODE) {
-      return RecordCodec.of(MetadataDelta.class).encode(delta);
+      return RecordCodec.of(MetadataDelta.class).encodeWithLevel(delta, featureLevel);
     }
     if (delta.puts().isEmpty() && delta.deletes().isEmpty()) {
       return OUT_OF_SCOPE;
@@ -88,6 +88,7 @@ final class DeltaHistory {
     List<RecordKey> deletes = delta.deletes().stream().filter(scope::includes).toList();
     return puts.isEmpty() && deletes.isEmpty()
         ? OUT_OF_SCOPE
-        : RecordCodec.of(MetadataDelta.class).encode(new MetadataDelta(puts, deletes, null, 0));
+        : RecordCodec.of(MetadataDelta.class)
+            .encodeWithLevel(new MetadataDelta(puts, deletes, null, 0), featureLevel);
   }
 }

@@ -11,6 +11,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataChange;
@@ -76,7 +77,7 @@ final class MetadataServer {
   }
 
   private void handleChange(MetadataChange change) {
-    history.addChange(metadata.getVersion(), change);
+    history.addChange(metadata.getVersion(), change, ClusterIdentity.getFeatureLevel(metadata));
     if (!subscribers.isEmpty()) {
       pushThrottle.requestRun();
     }
@@ -189,7 +190,9 @@ final class MetadataServer {
       snapshots.put(subscriber.scope, snapshot);
     }
     subscriber.offeredSnapshotVersion = snapshot.getVersion();
-    peer.send(new SnapshotChunk(snapshot.getVersion(), 0, new byte[0], false, false));
+    peer.send(
+        new SnapshotChunk(
+            snapshot.getVersion(), snapshot.getFeatureLevel(), 0, new byte[0], false, false));
   }
 
   private void handleFetch(Peer peer, FetchSnapshot fetch) {
@@ -208,6 +211,7 @@ final class MetadataServer {
       peer.send(
           new SnapshotChunk(
               snapshot.getVersion(),
+              snapshot.getFeatureLevel(),
               fetch.offset(),
               Arrays.copyOfRange(part.bytes(), startIndex, endIndex),
               endIndex == part.bytes().length,

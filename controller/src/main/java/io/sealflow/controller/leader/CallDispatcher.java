@@ -190,7 +190,8 @@ final class CallDispatcher {
 
     @Override
     public void reply(R reply) {
-      call.sendAnswer(new CallReply(call.key.callId(), RecordCodec.of(replyType).encode(reply)));
+      byte[] bytes = RecordCodec.of(replyType).encodeWithLevel(reply, call.peer.getFeatureLevel());
+      call.sendAnswer(new CallReply(call.key.callId(), bytes));
     }
 
     @Override

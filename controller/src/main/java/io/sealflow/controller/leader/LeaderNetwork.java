@@ -32,6 +32,16 @@ public final class LeaderNetwork implements Network {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return network.getFeatureLevel();
+  }
+
+  @Override
+  public void raiseFeatureLevel(int level) {
+    network.raiseFeatureLevel(level);
+  }
+
+  @Override
   public void dispatchMessage(Peer sender, Message message) {
     network.dispatchMessage(sender, message);
   }

@@ -9,17 +9,20 @@ import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SinceRevision;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Applies committed commands to a controller's copy of the metadata. */
 public final class MetadataStateMachine {
-  /** The first byte of every command and snapshot. */
-  public static final int FORMAT_VERSION = 6;
+  /** The first byte of every command and snapshot is its feature level plus this. */
+  private static final int VERSION_OFFSET = 2;
 
-  /** The version before any component had a {@link SinceRevision}. */
-  private static final int FIRST_REVISION_VERSION = 3;
+  /** The version of the highest feature level. */
+  public static final int FORMAT_VERSION = SoftwareRelease.CURRENT.maxLevel() + VERSION_OFFSET;
+
+  private static final int MIN_FORMAT_VERSION = SinceRevision.FIRST + VERSION_OFFSET;
 
   /** The result of the command {@code commandId}. */
   public record Outcome(long commandId, boolean applied) {}
@@ -31,11 +34,15 @@ public final class MetadataStateMachine {
   }
 
   public static byte[] encodeCommand(Transaction transaction, long commandId) {
-    return encode(Command.class, transaction.toCommand(commandId));
+    WireWriter writer = new WireWriter().setRevision(transaction.getFeatureLevel());
+    writer.writeByte(writer.getRevision() + VERSION_OFFSET);
+    RecordCodec.of(Command.class).encode(transaction.toCommand(commandId), writer);
+    return writer.toByteArray();
   }
 
   public Outcome applyCommand(byte[] bytes) {
-    Command command = decode(Command.class, bytes);
+    WireReader reader = new WireReader(bytes);
+    Command command = RecordCodec.of(Command.class).decode(reader, readRevision(reader));
     boolean isApplicable = command.isApplicable(metadata);
     if (isApplicable) {
       metadata.applyDelta(metadata.getVersion() + 1, command.delta());
@@ -51,7 +58,8 @@ public final class MetadataStateMachine {
     }
 
     ByteBuffer buffer =
-        ByteBuffer.allocate(1 + encoded.getLast().getEndOffset()).put((byte) FORMAT_VERSION);
+        ByteBuffer.allocate(1 + encoded.getLast().getEndOffset())
+            .put((byte) (parts.getFeatureLevel() + VERSION_OFFSET));
     encoded.forEach(part -> buffer.put(part.bytes()));
     return buffer.array();
   }
@@ -66,25 +74,13 @@ public final class MetadataStateMachine {
     metadata.installSnapshot(SnapshotParts.joinParts(parts));
   }
 
-  private static <T> byte[] encode(Class<T> type, T value) {
-    WireWriter writer = new WireWriter();
-    writer.writeByte(FORMAT_VERSION);
-    RecordCodec.of(type).encode(value, writer);
-    return writer.toByteArray();
-  }
-
-  private static <T> T decode(Class<T> type, byte[] bytes) {
-    WireReader reader = new WireReader(bytes);
-    return RecordCodec.of(type).decode(reader, readRevision(reader));
-  }
-
   private static int readRevision(WireReader reader) {
     int version = reader.readByte();
-    if (version < FIRST_REVISION_VERSION || version > FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new WireFormatException(
           "the controller data has format version %d, but this release reads only versions %d to %d"
-              .formatted(version, FIRST_REVISION_VERSION, FORMAT_VERSION));
+              .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    return SinceRevision.FIRST + version - FIRST_REVISION_VERSION;
+    return version - VERSION_OFFSET;
   }
 }

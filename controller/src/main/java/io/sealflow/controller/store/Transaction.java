@@ -1,5 +1,6 @@
 package io.sealflow.controller.store;
 
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataDelta;
 import io.sealflow.protocol.metadata.MetadataRecord;
@@ -83,6 +84,10 @@ public final class Transaction {
   public Transaction trimSteps(long lastTrimmedStep) {
     trimmedStep = lastTrimmedStep;
     return this;
+  }
+
+  int getFeatureLevel() {
+    return ClusterIdentity.getFeatureLevel(metadata);
   }
 
   /** Returns whether the transaction changes nothing. */

@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.NettyEventLoop;
 import java.nio.ByteBuffer;
@@ -177,6 +178,14 @@ final class ThreadedController extends ValueState
     proposals.values().forEach(proposal -> proposal.complete(false));
     proposals.clear();
   }
+
+  @Override
+  public int getFeatureLevel() {
+    return SoftwareRelease.CURRENT.maxLevel();
+  }
+
+  @Override
+  public void raiseFeatureLevel(int level) {}
 
   @Override
   public Peer getPeer(int peerId) {

@@ -1,6 +1,5 @@
 package io.sealflow.logclient.control;
 
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallFailure;
@@ -17,6 +16,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.ControllerSet;
+import io.sealflow.protocol.wire.FeatureLevelException;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -85,7 +85,15 @@ public final class ControllerClient {
       Duration timeout,
       Consumer<R> onReply,
       Consumer<ControlException> onFailure) {
-    PendingCall<R> call = new PendingCall<>(request, timeout, onReply, onFailure);
+    PendingCall<R> call;
+    try {
+      call = new PendingCall<>(request, timeout, onReply, onFailure);
+    } catch (FeatureLevelException refusal) {
+      var failure =
+          new ControlException(
+              ControlException.Code.CONFLICT, String.valueOf(refusal.getMessage()));
+      return loop.schedule(Duration.ZERO, () -> onFailure.accept(failure));
+    }
     calls.put(call.message.callId(), call);
     call.send();
     return call;
@@ -237,14 +245,12 @@ public final class ControllerClient {
       this.timeout = timeout;
       this.onReply = onReply;
       this.onFailure = onFailure;
-      WireWriter writer = new WireWriter();
-      MessageCodec.encode(request, writer);
       message =
           new Call(
               loop.getRandom().nextLong(),
               request.needsCurrentStamp() ? CallStamp.NONE : latestStamp,
               CallStamp.NONE,
-              writer.toByteArray());
+              MessageCodec.encode(request, network.getFeatureLevel()));
     }
 
     void send() {
@@ -291,7 +297,7 @@ public final class ControllerClient {
     }
 
     void complete(byte[] reply) {
-      onReply.accept(RecordCodec.of(request.getReplyType()).decode(reply));
+      onReply.accept(RecordCodec.of(request.getReplyType()).decodeWithLevel(reply));
     }
 
     @Override

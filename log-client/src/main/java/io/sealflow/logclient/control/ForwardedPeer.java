@@ -1,7 +1,6 @@
 package io.sealflow.logclient.control;
 
 import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardAnswer;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardMessage;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;
@@ -70,11 +69,15 @@ public final class ForwardedPeer implements Peer {
 
   @Override
   public void send(Message message) {
-    WireWriter writer = new WireWriter();
-    MessageCodec.encode(message, writer);
-    if (writer.size() <= MAX_FORWARDED_BYTES && isWritable()) {
-      proxy.send(envelopeFactory.apply(writer.toByteArray()));
+    byte[] bytes = MessageCodec.encode(message, getFeatureLevel());
+    if (bytes.length <= MAX_FORWARDED_BYTES && isWritable()) {
+      proxy.send(envelopeFactory.apply(bytes));
     }
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return proxy.getFeatureLevel();
   }
 
   @Override

@@ -71,7 +71,7 @@ final class MetadataReceiver {
     for (EncodedDelta delta : update.deltas()) {
       if (delta.version() > getVersion()) {
         metadata.applyDelta(
-            delta.version(), RecordCodec.of(MetadataDelta.class).decode(delta.bytes()));
+            delta.version(), RecordCodec.of(MetadataDelta.class).decodeWithLevel(delta.bytes()));
       }
     }
     followedVersion = Math.max(followedVersion, update.toVersion());
@@ -91,7 +91,9 @@ final class MetadataReceiver {
     snapshotBytes.writeBytes(chunk.bytes());
     snapshotOffset += chunk.bytes().length;
     if (chunk.endsPart()) {
-      snapshotParts.add(RecordCodec.of(MetadataSnapshot.class).decode(snapshotBytes.toByteArray()));
+      snapshotParts.add(
+          RecordCodec.of(MetadataSnapshot.class)
+              .decode(snapshotBytes.toByteArray(), chunk.featureLevel()));
       snapshotBytes.reset();
     }
     isSnapshotAdvancing = true;

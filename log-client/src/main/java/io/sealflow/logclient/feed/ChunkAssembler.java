@@ -28,6 +28,8 @@ final class ChunkAssembler {
 
   /** Returns null while a fragment is missing. */
   @Nullable FeedChunk decodeChunk() {
-    return encoded.hasRemaining() ? null : RecordCodec.of(FeedChunk.class).decode(encoded.array());
+    return encoded.hasRemaining()
+        ? null
+        : RecordCodec.of(FeedChunk.class).decodeWithLevel(encoded.array());
   }
 }

@@ -167,17 +167,22 @@ class QuorumWriterTest implements LogWriter.Listener {
               if (request instanceof LogRequests.DescribeLog) {
                 reply =
                     RecordCodec.of(LogRequests.LogDescription.class)
-                        .encode(new LogRequests.LogDescription(LOG, 0, null, 0, null));
+                        .encodeWithLevel(
+                            new LogRequests.LogDescription(LOG, 0, null, 0, null),
+                            peer.getFeatureLevel());
               } else if (request instanceof LogRequests.ReleaseLog) {
-                reply = RecordCodec.of(Done.class).encode(new Done());
+                reply =
+                    RecordCodec.of(Done.class).encodeWithLevel(new Done(), peer.getFeatureLevel());
               } else if (request instanceof LogRequests.CheckRoll) {
                 reply =
                     RecordCodec.of(LogRequests.RollAdvice.class)
-                        .encode(LogRequests.RollAdvice.NONE);
+                        .encodeWithLevel(LogRequests.RollAdvice.NONE, peer.getFeatureLevel());
               } else {
                 reply =
                     RecordCodec.of(LogRequests.OpenedSegment.class)
-                        .encode(new LogRequests.OpenedSegment(segment, ProducerState.INITIAL, 0));
+                        .encodeWithLevel(
+                            new LogRequests.OpenedSegment(segment, ProducerState.INITIAL, 0),
+                            peer.getFeatureLevel());
               }
               peer.send(new CallMessages.CallReply(call.callId(), reply));
             });

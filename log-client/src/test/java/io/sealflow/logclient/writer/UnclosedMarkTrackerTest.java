@@ -71,9 +71,12 @@ class UnclosedMarkTrackerTest {
                   MessageCodec.decode(new WireReader(call.request()))
                           instanceof FetchClosedRegion request
                       ? RecordCodec.of(SealMap.Page.class)
-                          .encode(CLOSED_REGION.getPage(request.first(), PAGE_BYTES))
+                          .encodeWithLevel(
+                              CLOSED_REGION.getPage(request.first(), PAGE_BYTES),
+                              peer.getFeatureLevel())
                       : RecordCodec.of(UnclosedMarks.class)
-                          .encode(new UnclosedMarks(SealMap.EMPTY));
+                          .encodeWithLevel(
+                              new UnclosedMarks(SealMap.EMPTY), peer.getFeatureLevel());
               context
                   .loop()
                   .schedule(

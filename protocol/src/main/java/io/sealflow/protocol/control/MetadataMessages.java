@@ -57,7 +57,12 @@ public final class MetadataMessages implements MessageCatalog {
   /** Bytes of one of the {@link SnapshotParts} of {@code version}. */
   @MessageType(id = 224)
   public record SnapshotChunk(
-      long version, int offset, byte[] bytes, boolean endsPart, boolean isLastPart)
+      long version,
+      int featureLevel,
+      int offset,
+      byte[] bytes,
+      boolean endsPart,
+      boolean isLastPart)
       implements Message {}
 
   /** Asks for the next chunk of the snapshot of {@code version}. */

@@ -31,6 +31,9 @@ public interface Disk {
 
   long getFreeBytes();
 
+  /** Returns the feature level of the data directory. No file may be written at a later one. */
+  int getFeatureLevel();
+
   /** Maps the immutable file {@code name}, of less than 2 GiB. An absent file counts as empty. */
   default FileMapping mapFile(String name) {
     try (DiskFile file = openFile(name)) {

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.env;
 
 import io.sealflow.protocol.wire.Message;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -16,6 +17,17 @@ public interface Network {
 
   /** Makes known the address of a node that the cluster file may lack. */
   default void addNode(NodeSpec node) {}
+
+  /** Returns the cluster's feature level as far as it is known. Messages are encoded at it. */
+  int getFeatureLevel();
+
+  /** Records that the controllers have committed {@code level}; a lower one has no effect. */
+  void raiseFeatureLevel(int level);
+
+  /** Describes the connected clients whose release does not support {@code featureLevel}. */
+  default List<String> findOutdatedClients(int featureLevel) {
+    return List.of();
+  }
 
   /** Sets the only handler of {@code type}. A message without a handler is dropped. */
   <M extends Message> void setHandler(Class<M> type, BiConsumer<Peer, M> handler);

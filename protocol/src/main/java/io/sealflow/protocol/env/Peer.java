@@ -2,6 +2,7 @@ package io.sealflow.protocol.env;
 
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 
 /** A node or a client's connection. One peer is always represented by the same object. */
 public interface Peer {
@@ -15,6 +16,11 @@ public interface Peer {
 
   /** Queues {@code message} without blocking; drops it if the peer's bounded queue is full. */
   void send(Message message);
+
+  /** Returns the feature level for a value that a message to this peer carries as bytes. */
+  default int getFeatureLevel() {
+    return SoftwareRelease.CURRENT.minLevel();
+  }
 
   /** Returns false while so much is queued that a sender of bulk data should wait. */
   boolean isWritable();

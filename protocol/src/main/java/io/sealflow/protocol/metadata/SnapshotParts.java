@@ -31,6 +31,7 @@ public final class SnapshotParts {
   private record Position(int entryIndex, int stepIndex, int closureIndex, @Nullable SealKey key) {}
 
   private final MetadataSnapshot snapshot;
+  private final int featureLevel;
   private final NavigableMap<Integer, Position> positionsByOffset = new TreeMap<>();
 
   /** A part with a large record is fetched in many chunks. */
@@ -38,6 +39,14 @@ public final class SnapshotParts {
 
   public SnapshotParts(MetadataSnapshot snapshot) {
     this.snapshot = snapshot;
+    featureLevel =
+        ClusterIdentity.getFeatureLevel(
+            snapshot.entries().stream()
+                .map(MetadataSnapshot.Entry::record)
+                .filter(ClusterIdentity.class::isInstance)
+                .map(ClusterIdentity.class::cast)
+                .findFirst()
+                .orElse(null));
     positionsByOffset.put(0, new Position(0, 0, 0, null));
   }
 
@@ -67,6 +76,11 @@ public final class SnapshotParts {
     return snapshot.version();
   }
 
+  /** Returns the revision of all parts. */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
   /** Returns the part that holds the byte at {@code offset}, or the last part if none does. */
   public Part encodePart(int offset) {
     while (true) {
@@ -89,7 +103,7 @@ public final class SnapshotParts {
     while (byteCount < PART_BYTES && entryIndex < snapshot.entries().size()) {
       byteCount +=
           RecordCodec.of(MetadataSnapshot.Entry.class)
-              .encode(snapshot.entries().get(entryIndex++))
+              .encode(snapshot.entries().get(entryIndex++), featureLevel)
               .length;
     }
     int stepIndex = start.stepIndex();
@@ -119,7 +133,8 @@ public final class SnapshotParts {
                 snapshot.entries().subList(start.entryIndex(), entryIndex),
                 snapshot.lastStep(),
                 snapshot.steps().subList(start.stepIndex(), stepIndex),
-                closures));
+                closures),
+            featureLevel);
     Part part =
         new Part(
             offset,

@@ -1,10 +1,9 @@
 package io.sealflow.protocol.wire;
 
-import static java.util.stream.Collectors.joining;
-
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -66,17 +66,31 @@ public final class CodecFactory {
     if (scalarCodec != null) {
       return scalarCodec;
     } else if (type.isEnum()) {
-      Object[] constants = type.getEnumConstants();
-      return Codec.<Object>of(
-          Arrays.stream(constants).map(value -> ((Enum<?>) value).name()).collect(joining("|")),
-          (value, writer) -> writer.writeUnsigned(((Enum<?>) value).ordinal()),
-          reader -> constants[reader.readBounded(constants.length - 1)]);
+      return createEnumCodec(type);
     } else if (type.isRecord()) {
       return createRecordCodec(type);
     } else if (type.isSealed()) {
       return createUnionCodec(type.getPermittedSubclasses());
     }
     throw new IllegalArgumentException("the type " + type.getName() + " has no wire encoding");
+  }
+
+  private static Codec createEnumCodec(Class<?> type) {
+    Enum<?>[] constants = (Enum<?>[]) type.getEnumConstants();
+    List<String> names = Arrays.stream(constants).map(Enum::name).toList();
+    int[] firstLevels = new int[constants.length];
+    for (Field field : type.getFields()) {
+      if (field.isEnumConstant()) {
+        firstLevels[names.indexOf(field.getName())] = Revisions.getFirstLevel(field);
+      }
+    }
+    return Codec.<Enum<?>>of(
+        Revisions.joinLayouts(names, firstLevels, "|"),
+        (value, writer) -> {
+          Revisions.requireLevel(firstLevels[value.ordinal()], value, writer);
+          writer.writeUnsigned(value.ordinal());
+        },
+        reader -> constants[reader.readBounded(constants.length - 1)]);
   }
 
   private static Codec createRevisedCodec(RecordComponent component) {
@@ -89,7 +103,16 @@ public final class CodecFactory {
     Object absent = ABSENT_VALUES.get(component.getType());
     return new Codec(
         codec.layout(),
-        codec.encoder(),
+        (value, writer) -> {
+          if (writer.getRevision() >= revision) {
+            codec.write(value, writer);
+          } else if (!since.isOptional() && !Objects.equals(value, absent)) {
+            throw new FeatureLevelException(
+                component.getDeclaringRecord().getSimpleName() + "." + component.getName(),
+                revision,
+                writer.getRevision());
+          }
+        },
         reader -> reader.getRevision() < revision ? absent : codec.read(reader));
   }
 
@@ -166,13 +189,15 @@ public final class CodecFactory {
 
   private static Codec createUnionCodec(Class<?>[] variants) {
     Codec[] codecs = Arrays.stream(variants).map(CodecFactory::getCodec).toArray(Codec[]::new);
+    int[] firstLevels = getFirstLevels(variants);
     return new Codec(
-        Arrays.stream(codecs).map(Codec::layout).collect(joining("|", "<", ">")),
+        "<" + Revisions.joinLayouts(getLayouts(codecs), firstLevels, "|") + ">",
         (value, writer) -> {
           int tag = 0;
           while (!variants[tag].isInstance(value)) {
             tag++;
           }
+          Revisions.requireLevel(firstLevels[tag], variants[tag], writer);
           writer.writeUnsigned(tag);
           codecs[tag].write(value, writer);
         },
@@ -198,9 +223,17 @@ public final class CodecFactory {
       throw new IllegalArgumentException("cannot inspect the record " + type.getName(), exception);
     }
     return new Codec(
-        Arrays.stream(codecs).map(Codec::layout).collect(joining(",", "(", ")")),
+        "(" + Revisions.joinLayouts(getLayouts(codecs), getFirstLevels(components), ",") + ")",
         (value, writer) -> writeRecord(value, fields, codecs, writer),
         reader -> readRecord(constructor, codecs, reader));
+  }
+
+  private static int[] getFirstLevels(AnnotatedElement[] elements) {
+    return Arrays.stream(elements).mapToInt(Revisions::getFirstLevel).toArray();
+  }
+
+  private static List<String> getLayouts(Codec[] codecs) {
+    return Arrays.stream(codecs).map(Codec::layout).toList();
   }
 
   private static void writeRecord(

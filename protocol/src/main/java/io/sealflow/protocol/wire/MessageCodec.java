@@ -11,10 +11,14 @@ import java.util.ServiceLoader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Encodes a message of any {@link MessageCatalog} as its id and its components. */
+/**
+ * Encodes a message of any {@link MessageCatalog} as its feature level, its id and its components.
+ */
 public final class MessageCodec {
   private static final Map<Integer, Class<? extends Message>> CLASSES = new HashMap<>();
-  private static final Map<Class<?>, MessageType> TYPES = new HashMap<>();
+  private static final Map<Class<?>, Registration> REGISTRATIONS = new HashMap<>();
+
+  private record Registration(MessageType type, int firstLevel) {}
 
   static {
     ServiceLoader.load(MessageCatalog.class, MessageCodec.class.getClassLoader()).stream()
@@ -23,12 +27,25 @@ public final class MessageCodec {
 
   private MessageCodec() {}
 
+  /** Encodes {@code message} for another one, which carries it as bytes. */
+  public static byte[] encode(Message message, int featureLevel) {
+    WireWriter writer = new WireWriter().setRevision(featureLevel);
+    encode(message, writer);
+    return writer.toByteArray();
+  }
+
+  /** Encodes at the revision of {@code writer}. */
   public static void encode(Message message, WireWriter writer) {
-    writer.writeUnsigned(getType(message.getClass()).id());
+    Registration registration = getRegistration(message.getClass());
+    Revisions.requireLevel(registration.firstLevel, message.getClass(), writer);
+    Revisions.writeLevel(writer);
+    writer.writeUnsigned(registration.type.id());
     CodecFactory.getCodec(message.getClass()).write(message, writer);
   }
 
+  /** Leaves the message's feature level as the revision of {@code reader}. */
   public static Message decode(WireReader reader) {
+    Revisions.readLevel(reader);
     int id = reader.readBounded(Integer.MAX_VALUE);
     Class<? extends Message> messageClass = CLASSES.get(id);
     if (messageClass == null) {
@@ -38,11 +55,20 @@ public final class MessageCodec {
   }
 
   public static MessageType getType(Class<? extends Message> messageClass) {
-    MessageType type = TYPES.get(messageClass);
-    if (type == null) {
+    return getRegistration(messageClass).type;
+  }
+
+  /** Returns the feature level that has added {@code messageClass}. */
+  public static int getFirstLevel(Class<? extends Message> messageClass) {
+    return getRegistration(messageClass).firstLevel;
+  }
+
+  private static Registration getRegistration(Class<? extends Message> messageClass) {
+    Registration registration = REGISTRATIONS.get(messageClass);
+    if (registration == null) {
       throw new IllegalArgumentException(messageClass.getName() + " is in no MessageCatalog");
     }
-    return type;
+    return registration;
   }
 
   /** Returns every known message class by its id. */
@@ -61,7 +87,7 @@ public final class MessageCodec {
         throw new IllegalStateException(
             previous.getName() + " and " + nested.getName() + " share the id " + type.id());
       }
-      TYPES.put(nested, type);
+      REGISTRATIONS.put(nested, new Registration(type, Revisions.getFirstLevel(nested)));
     }
   }
 }

@@ -10,6 +10,9 @@ import java.util.Objects;
  * Components may be boolean, int, long, double, their boxes, Number, String, byte[], int[], long[],
  * SealMap, enums, records, sealed interfaces, and List, Set or Map of these; each may be {@code
  * Nullable}. Enum constants and permitted types are identified by their position.
+ *
+ * <p>Methods without a revision use the layouts of {@link WireWriter#BASE_REVISION}, so those types
+ * can only gain constants and permitted types.
  */
 public final class RecordCodec<T> {
   private final Class<T> type;
@@ -34,6 +37,28 @@ public final class RecordCodec<T> {
     return writer.toByteArray();
   }
 
+  /** Encodes a value for a format that stores {@code revision} elsewhere. */
+  public byte[] encode(T value, int revision) {
+    WireWriter writer = new WireWriter().setRevision(revision);
+    encode(value, writer);
+    return writer.toByteArray();
+  }
+
+  /** Encodes {@code featureLevel}, and then the value at that level. */
+  public byte[] encodeWithLevel(T value, int featureLevel) {
+    WireWriter writer = new WireWriter().setRevision(featureLevel);
+    Revisions.writeLevel(writer);
+    encode(value, writer);
+    return writer.toByteArray();
+  }
+
+  /** Decodes the result of {@link #encodeWithLevel}. */
+  public T decodeWithLevel(byte[] bytes) {
+    WireReader reader = new WireReader(bytes);
+    Revisions.readLevel(reader);
+    return decodeRemaining(reader);
+  }
+
   public T decode(WireReader reader) {
     return type.cast(Objects.requireNonNull(codec.read(reader)));
   }
@@ -48,13 +73,18 @@ public final class RecordCodec<T> {
 
   /** Decodes a value that fills {@code bytes}. */
   public T decode(byte[] bytes) {
-    return decode(bytes, Integer.MAX_VALUE);
+    return decodeRemaining(new WireReader(bytes));
   }
 
   /** Decodes a value of {@code revision} that fills {@code bytes}. */
   public T decode(byte[] bytes, int revision) {
     WireReader reader = new WireReader(bytes);
-    T value = decode(reader, revision);
+    reader.setRevision(revision);
+    return decodeRemaining(reader);
+  }
+
+  private T decodeRemaining(WireReader reader) {
+    T value = decode(reader);
     if (reader.hasRemaining()) {
       throw new WireFormatException(
           reader.getRemaining() + " bytes follow the end of a " + type.getSimpleName());
@@ -64,6 +94,11 @@ public final class RecordCodec<T> {
 
   /** Returns a description that changes whenever the encoding does. */
   public String getLayout() {
-    return codec.layout();
+    return getLayout(SoftwareRelease.CURRENT.maxLevel());
+  }
+
+  /** Returns the description of the encoding at {@code featureLevel}. */
+  public String getLayout(int featureLevel) {
+    return Revisions.selectLayout(codec.layout(), featureLevel);
   }
 }

@@ -65,6 +65,10 @@ final class ReaderSession {
     return logs;
   }
 
+  int getFeatureLevel() {
+    return reader.getFeatureLevel();
+  }
+
   TimelineId getTimeline() {
     return timelineSupplier.get();
   }

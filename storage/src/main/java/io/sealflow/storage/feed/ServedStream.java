@@ -181,7 +181,8 @@ final class ServedStream {
       sentEntryCount += chunk.getEntryCount();
       sendMessage(new Data(id, sentCount, chunk, getTimeline()), sizeBytes);
     } else {
-      byte[] encoded = RecordCodec.of(FeedChunk.class).encode(chunk);
+      byte[] encoded =
+          RecordCodec.of(FeedChunk.class).encodeWithLevel(chunk, session.getFeatureLevel());
       largeChunk =
           new LargeChunk(
               ByteBuffer.wrap(encoded), Fragment.createChunkId(encoded), chunk.getEntryCount());

@@ -13,6 +13,7 @@ import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.LogEntry;
@@ -23,6 +24,7 @@ import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.testkit.history.HistoryFile;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -35,7 +37,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares each format with the golden file of its version; see docs/formats.md. The property
@@ -44,20 +49,29 @@ import org.junit.jupiter.api.Test;
 class FormatTest {
   private static final Path GOLDEN_DIRECTORY = Path.of("src/test/resources/formats");
 
-  @Test
-  void wireFormatMatchesItsVersion() throws Exception {
-    Class<?> connection = Class.forName("io.sealflow.transport.Connection");
+  static IntStream listFeatureLevels() {
+    SoftwareRelease release = SoftwareRelease.CURRENT;
+    return IntStream.rangeClosed(release.minLevel(), release.maxLevel());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFeatureLevels")
+  void wireFormatMatchesItsVersion(int level) throws Exception {
+    Class<?> greeting = Class.forName("io.sealflow.transport.ReleaseGreeting");
     List<String> lines =
-        describeLayouts(
-            Class.forName(connection.getName() + "$Hello"),
-            MetadataDelta.class,
-            MetadataSnapshot.class);
+        describeLayouts(greeting, Class.forName("io.sealflow.transport.Connection$Hello"));
+    lines.addAll(describeLayouts(level, MetadataDelta.class, MetadataSnapshot.class));
     lines.add(describeBundle());
     MessageCodec.getMessageClasses()
-        .forEach((id, type) -> lines.add(id + " " + getLayout(type) + describeReply(type)));
+        .forEach(
+            (id, type) -> {
+              if (MessageCodec.getFirstLevel(type) <= level) {
+                lines.add(id + " " + getLayout(type, level) + describeReply(type, level));
+              }
+            });
     lines.addAll(EncodingSamples.describeValues());
     lines.add(EncodingSamples.describeHashes());
-    checkGoldenFile("wire-" + readVersion(connection, "WIRE_VERSION"), lines);
+    checkGoldenFile("wire-" + (level + readVersion(greeting, "WIRE_VERSION_OFFSET")), lines);
   }
 
   @Test
@@ -75,12 +89,14 @@ class FormatTest {
     checkGoldenFile("journal-" + readVersion(journalFile, "FORMAT_VERSION"), lines);
   }
 
-  @Test
-  void metadataFormatMatchesItsVersion() throws Exception {
-    List<String> lines = describeLayouts(Command.class, MetadataSnapshot.class);
+  @ParameterizedTest
+  @MethodSource("listFeatureLevels")
+  void metadataFormatMatchesItsVersion(int level) throws Exception {
+    List<String> lines = describeLayouts(level, Command.class, MetadataSnapshot.class);
     lines.add(describeBundle());
     lines.addAll(EncodingSamples.describeValues());
-    checkGoldenFile("metadata-" + readVersion(MetadataStateMachine.class, "FORMAT_VERSION"), lines);
+    checkGoldenFile(
+        "metadata-" + (level + readVersion(MetadataStateMachine.class, "VERSION_OFFSET")), lines);
   }
 
   @Test
@@ -90,17 +106,20 @@ class FormatTest {
         describeLayouts(History.class));
   }
 
-  @Test
-  void checkpointFormatMatchesItsVersion() throws Exception {
+  @ParameterizedTest
+  @MethodSource("listFeatureLevels")
+  void checkpointFormatMatchesItsVersion(int level) throws Exception {
     List<String> lines =
         describeLayouts(
+            level,
             Manifest.class,
             Class.forName("io.sealflow.worker.arrival.OutputDifference$State"),
             LogEntry.class);
     // Only producers' logs hold digests.
-    lines.replaceAll(line -> line.replace("|" + getLayout(LogEntry.Digests.class), ""));
+    lines.replaceAll(line -> line.replace("|" + getLayout(LogEntry.Digests.class, level), ""));
     lines.add(EncodingSamples.describeHashes());
-    checkGoldenFile("checkpoint-" + readVersion(CheckpointStore.class, "FORMAT_VERSION"), lines);
+    checkGoldenFile(
+        "checkpoint-" + (level + readVersion(CheckpointStore.class, "VERSION_OFFSET")), lines);
   }
 
   @Test
@@ -183,26 +202,33 @@ class FormatTest {
     return field.getInt(null);
   }
 
+  /** Describes a format that stores no feature level. */
   private static List<String> describeLayouts(Class<?>... types) {
+    return describeLayouts(WireWriter.BASE_REVISION, types);
+  }
+
+  private static List<String> describeLayouts(int level, Class<?>... types) {
     return new ArrayList<>(
-        Arrays.stream(types).map(type -> type.getSimpleName() + " " + getLayout(type)).toList());
+        Arrays.stream(types)
+            .map(type -> type.getSimpleName() + " " + getLayout(type, level))
+            .toList());
   }
 
   private static String describeBundle() {
-    return "Bundle " + getLayout(BundleEncoding.Inputs.class);
+    return "Bundle " + getLayout(BundleEncoding.Inputs.class, WireWriter.BASE_REVISION);
   }
 
-  private static String describeReply(Class<?> messageClass) {
+  private static String describeReply(Class<?> messageClass, int level) {
     for (var type : messageClass.getGenericInterfaces()) {
       if (type instanceof ParameterizedType request
           && request.getRawType() == ControlRequest.class) {
-        return " -> " + getLayout((Class<?>) request.getActualTypeArguments()[0]);
+        return " -> " + getLayout((Class<?>) request.getActualTypeArguments()[0], level);
       }
     }
     return "";
   }
 
-  private static String getLayout(Class<?> type) {
-    return RecordCodec.of(type).getLayout();
+  private static String getLayout(Class<?> type, int level) {
+    return RecordCodec.of(type).getLayout(level);
   }
 }

@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.store.RunFileName;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
@@ -45,11 +46,12 @@ public final class CheckpointStore {
   public static final String REPLICA_PREFIX = "replica-";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
-  private static final int FORMAT_VERSION = 5;
-  private static final int MIN_FORMAT_VERSION = 3;
 
-  /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of MIN_FORMAT_VERSION. */
-  private static final int MIN_REVISION = 2;
+  /** A file's version is its feature level plus this. */
+  private static final int VERSION_OFFSET = 1;
+
+  private static final int FORMAT_VERSION = SoftwareRelease.CURRENT.maxLevel() + VERSION_OFFSET;
+  private static final int MIN_FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 8;
   private static final int MAX_MANIFEST_BYTES = 64 << 20;
@@ -243,7 +245,7 @@ public final class CheckpointStore {
 
   /** Writes a file without a sync; {@code name} starts with {@link #REPLICA_PREFIX}. */
   public <T> void writeReplicaFile(String name, Class<T> type, T contents) {
-    writeRecord(name, RecordCodec.of(type).encode(contents)).close();
+    writeRecord(name, type, contents).close();
   }
 
   /** Starts to make a file and its name durable. */
@@ -260,7 +262,7 @@ public final class CheckpointStore {
    */
   public void writeAppliedCuts(LogDependency cuts) {
     if (getUsableBytes() > 0) {
-      writeRecord(APPLIED_CUTS_NAME, RecordCodec.of(LogDependency.class).encode(cuts)).close();
+      writeRecord(APPLIED_CUTS_NAME, LogDependency.class, cuts).close();
     }
   }
 
@@ -440,8 +442,7 @@ public final class CheckpointStore {
   }
 
   private void writeManifest(String name, Manifest written, Runnable onDurable) {
-    try (DiskFile file =
-        writeRecord(TEMPORARY_NAME, RecordCodec.of(Manifest.class).encode(written))) {
+    try (DiskFile file = writeRecord(TEMPORARY_NAME, Manifest.class, written)) {
       file.sync(
           guardCallback(
               () -> {
@@ -459,9 +460,11 @@ public final class CheckpointStore {
   }
 
   /** Returns the file, which the caller closes. */
-  private DiskFile writeRecord(String name, byte[] record) {
+  private <T> DiskFile writeRecord(String name, Class<T> type, T value) {
+    int level = directory.getFeatureLevel();
+    byte[] record = RecordCodec.of(type).encode(value, level);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length);
-    bytes.putInt(0).putInt(FORMAT_VERSION).put(record).flip();
+    bytes.putInt(0).putInt(level + VERSION_OFFSET).put(record).flip();
     bytes.putInt(0, computeChecksum(bytes));
     DiskFile file = directory.openFile(name);
     file.write(0, bytes);
@@ -492,7 +495,7 @@ public final class CheckpointStore {
     }
     return new StoredRecord(
         Arrays.copyOfRange(bytes.array(), HEADER_BYTES, bytes.capacity()),
-        MIN_REVISION + version - MIN_FORMAT_VERSION);
+        version - VERSION_OFFSET);
   }
 
   private record StoredRecord(byte[] bytes, int revision) {}

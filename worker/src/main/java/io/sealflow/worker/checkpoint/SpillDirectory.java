@@ -85,6 +85,11 @@ final class SpillDirectory implements Disk {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return directory.getFeatureLevel();
+  }
+
+  @Override
   public long getFreeBytes() {
     return directory.getFreeBytes();
   }
