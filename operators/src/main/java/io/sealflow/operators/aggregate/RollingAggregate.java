@@ -29,7 +29,7 @@ interface RollingAggregate {
    *
    * @param arguments the times, the arguments, and the sort keys if the function has them
    * @param results receives the aggregate's value after each row
-   * @param counts receives the number of included records, if the aggregate stores them all
+   * @param counts receives the number of included records, from a {@link SubtractingAggregate}
    */
   void addRows(Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts);
 }

@@ -182,15 +182,15 @@ final class RollingState implements RunningAggregates {
     String name = ExpressionText.format(aggregate);
     FieldType type = aggregate.type();
     return switch (aggregate.function()) {
-      case COUNT -> new QueuedAggregate.Count(context, layout, name);
+      case COUNT -> new SubtractingAggregate.Count(context, layout, name);
       // The window stores each value anyway, and a sketch could not remove one.
       case COUNT_DISTINCT, APPROX_COUNT_DISTINCT ->
           new RollingDistinctCount(
               context, layout, name, requireNonNull(aggregate.argument()).type());
       case SUM ->
           type == FieldType.FLOAT64
-              ? new QueuedAggregate.FloatSum(context, layout, name)
-              : new QueuedAggregate.ExactSum(context, layout, name, type);
+              ? new SubtractingAggregate.FloatSum(context, layout, name)
+              : new SubtractingAggregate.ExactSum(context, layout, name);
       case MIN -> new QueuedAggregate.Extreme(context, layout, name, false, type);
       case MAX -> new QueuedAggregate.Extreme(context, layout, name, true, type);
       case ARG_MIN, ARG_MAX ->
@@ -202,7 +202,7 @@ final class RollingState implements RunningAggregates {
               type,
               requireNonNull(aggregate.parameter()).type());
       case VAR_POP, VAR_SAMP, APPROX_PERCENTILE ->
-          new QueuedAggregate.Invertible(context, layout, name, aggregate);
+          new SubtractingAggregate.Statistic(context, layout, name, aggregate);
       case LAG -> new RollingLag(layout, name, type);
       case AVG -> throw new IllegalArgumentException("avg must be expanded to sum and count");
     };

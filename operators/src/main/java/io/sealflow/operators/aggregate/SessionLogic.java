@@ -1,5 +1,7 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.expression.CanonicalOrder;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.operators.expression.ExpressionCompiler;
@@ -90,27 +92,46 @@ final class SessionLogic implements OperatorLogic {
   @Override
   public boolean advanceTime(long timeMillis) {
     long time = times.convertMillis(timeMillis);
-    BatchBuilder ended = new BatchBuilder(new Schema(table.getFields()));
-    int polledCount = 0;
-    for (; polledCount < Slots.CHUNK_ROW_COUNT; polledCount++) {
-      TimedKeyQueue.Entry entry = queue.pollEntry(time);
-      if (entry == null) {
-        break;
-      }
-      Slots slots = table.find(entry.key());
-      if (slots.isPresent(0) && getLastInstant(slots, 0) == entry.timeMillis()) {
-        ended.addRange(entry.key(), 0, 1);
-      } else if (slots.isPresent(0)) {
-        queue.addEntry(getLastInstant(slots, 0), entry.key(), 0);
+    TimedKeyQueue.Entries due = queue.pollEntries(time, Slots.CHUNK_ROW_COUNT);
+    boolean isLast = due.keys().rowCount() < Slots.CHUNK_ROW_COUNT;
+    if (due.keys().rowCount() > 0) {
+      Batch keys = selectEndedSessions(due, isLast ? time : due.lastTimeMillis(), isLast);
+      if (keys.rowCount() > 0) {
+        Slots slots = table.find(keys);
+        emitSessions(slots, keys);
+        IntStream.range(0, keys.rowCount()).forEach(slots::removePartition);
       }
     }
-    if (ended.getRowCount() > 0) {
-      Batch keys = ended.build();
-      Slots slots = table.find(keys);
-      emitSessions(slots, keys);
-      IntStream.range(0, keys.rowCount()).forEach(slots::removePartition);
+    return isLast && generations.getSweep().advanceTime(timeMillis);
+  }
+
+  /**
+   * Returns the sessions of {@code due} that end before {@code limit}, by end and key, and enqueues
+   * the others again. Unless {@code isLast}, the queue may have further entries at {@code limit},
+   * and the sessions up to the last polled key precede them.
+   */
+  private Batch selectEndedSessions(TimedKeyQueue.Entries due, long limit, boolean isLast) {
+    Batch keys = due.keys();
+    Slots slots = table.find(keys);
+    long[] instants = new long[keys.rowCount()];
+    int[] endedRows = new int[keys.rowCount()];
+    int endedCount = 0;
+    for (int row = 0; row < keys.rowCount(); row++) {
+      if (!slots.isPresent(row)) {
+        continue;
+      }
+      long instant = getLastInstant(slots, row);
+      if (instant < limit || (instant == limit && !isLast && CanonicalOrder.compareRows(keys, row, keys, keys.rowCount() - 1) <= 0)) {
+        instants[endedCount] = instant;
+        endedRows[endedCount++] = row;
+      } else {
+        queue.addEntry(instant, keys, row);
+      }
     }
-    return polledCount < Slots.CHUNK_ROW_COUNT && generations.getSweep().advanceTime(timeMillis);
+    Batch ended = keys.gather(endedRows, 0, endedCount);
+    List<Column> sortColumns = new ArrayList<>(ended.columns());
+    sortColumns.addFirst(Column.of(FieldType.INT64, instants));
+    return ended.gather(CanonicalOrder.sortRows(new Batch(endedCount, sortColumns)), 0, endedCount);
   }
 
   @Override

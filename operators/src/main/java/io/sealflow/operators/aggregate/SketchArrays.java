@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.operators.state.LongArrayCodec;
 import io.sealflow.api.Codec;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,24 +14,7 @@ import java.util.Arrays;
  */
 final class SketchArrays {
   static final Codec<long[]> CODEC =
-      new Codec<>() {
-        @Override
-        public void write(long[] array, DataOutput output) throws IOException {
-          ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * getEnd(array));
-          bytes.asLongBuffer().put(array, 0, getEnd(array));
-          output.writeInt(getEnd(array));
-          output.write(bytes.array());
-        }
-
-        @Override
-        public long[] read(DataInput input) throws IOException {
-          long[] array = new long[input.readInt()];
-          byte[] bytes = new byte[Long.BYTES * array.length];
-          input.readFully(bytes);
-          ByteBuffer.wrap(bytes).asLongBuffer().get(array);
-          return array;
-        }
-      };
+new LongArrayCodec(SketchArrays::getEnd);
 
   private SketchArrays() {}
 

@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import java.util.ArrayList;
 import io.sealflow.api.Field;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.bytes.WireWriter;
@@ -19,15 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimedKeyQueue {
   /** The heap of an entry apart from its bytes. */
-  private static final int ENTRY_OVERHEAD_BYTES = 24;
+  private static final int ENTRY_OVERHEAD_BYTES = 44;
 
   /** {@code key} has one row. */
   public record Entry(long timeMillis, Batch key) {}
 
+  /** The keys of consecutive entries, and the time of the last. */
+  public record Entries(long lastTimeMillis, Batch keys) {}
+
   private final PartitionTable table;
   private final KeyCodec keyCodec;
   private final WireWriter writer = new WireWriter();
-  private final PriorityQueue<byte[]> heap = new PriorityQueue<>(Arrays::compareUnsigned);
+  private EntryHeap heap = new EntryHeap();
   private long heapBytes;
   private long entryCount;
 
@@ -54,7 +58,7 @@ public final class TimedKeyQueue {
             .putLong(timeMillis ^ Long.MIN_VALUE)
             .put(writer.getBuffer(), 0, writer.size())
             .array();
-    heap.add(entry);
+    heap.addEntry(entry);
     setHeapBytes(heapBytes + ENTRY_OVERHEAD_BYTES + entry.length);
     entryCount++;
     StoredPartitions stored = table.getStore().stored;
@@ -67,31 +71,40 @@ public final class TimedKeyQueue {
 
   /** Removes and returns the first entry if it is before {@code timeMillis}. */
   public @Nullable Entry pollEntry(long timeMillis) {
+    byte[] entry = pollBytes(timeMillis);
+    return entry == null ? null : new Entry(readTime(entry), keyCodec.decodeKeys(List.of(readKey(entry))));
+  }
+
+  /** Removes and returns the first entries before {@code timeMillis}, up to {@code maxCount}. */
+  public Entries pollEntries(long timeMillis, int maxCount) {
+    List<byte[]> keys = new ArrayList<>();
+    long lastTimeMillis = Long.MIN_VALUE;
+    for (byte[] entry; keys.size() < maxCount && (entry = pollBytes(timeMillis)) != null; ) {
+      keys.add(readKey(entry));
+      lastTimeMillis = readTime(entry);
+    }
+    return new Entries(lastTimeMillis, keyCodec.decodeKeys(keys));
+  }
+
+  private byte @Nullable [] pollBytes(long timeMillis) {
+    byte[] inHeap = heap.peekEntry();
     Overflow source =
-        overflow != null
-                && (heap.isEmpty()
-                    || Arrays.compareUnsigned(overflow.cursor.getKey(), heap.element()) < 0)
-            ? overflow
-            : null;
-    byte[] first = source == null ? heap.peek() : source.cursor.getKey();
+        overflow != null && (inHeap == null || Arrays.compareUnsigned(overflow.cursor.getKey(), inHeap) < 0) ? overflow : null;
+    byte[] first = source == null ? inHeap : source.cursor.getKey();
     if (first == null || readTime(first) >= timeMillis) {
       return null;
     }
-    Entry entry =
-        new Entry(
-            readTime(first),
-            keyCodec.decodeKeys(List.of(Arrays.copyOfRange(first, Long.BYTES, first.length))));
     if (source == null) {
-      setHeapBytes(heapBytes - ENTRY_OVERHEAD_BYTES - heap.remove().length);
+      setHeapBytes(heapBytes - ENTRY_OVERHEAD_BYTES - heap.removeEntry().length);
     } else if (!source.cursor.moveNext()) {
       closeOverflow();
     }
     entryCount--;
-    return entry;
+    return first;
   }
 
   public void clear() {
-    heap.clear();
+    heap = new EntryHeap();
     setHeapBytes(0);
     entryCount = 0;
     closeOverflow();
@@ -103,6 +116,10 @@ public final class TimedKeyQueue {
       stored.queueBytes += byteCount - heapBytes;
     }
     heapBytes = byteCount;
+  }
+
+  private static byte[] readKey(byte[] entry) {
+    return Arrays.copyOfRange(entry, Long.BYTES, entry.length);
   }
 
   private static long readTime(byte[] entry) {
@@ -117,8 +134,8 @@ public final class TimedKeyQueue {
     WriteBatch batch = new WriteBatch();
     WireWriter emptyValue = new WireWriter();
     while (!heap.isEmpty()) {
-      byte[] entry = heap.remove();
-      if (!Arrays.equals(entry, heap.peek())) {
+      byte[] entry = heap.removeEntry();
+      if (!Arrays.equals(entry, heap.peekEntry())) {
         writer.reset();
         writer.writeRaw(entry, 0, entry.length);
         batch.putValue(writer, emptyValue);
