@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,10 @@ final class ChildProcess implements AutoCloseable {
     assertThat(
             new ProcessBuilder("kill", "-" + name, String.valueOf(process.pid())).start().waitFor())
         .isZero();
+  }
+
+  Duration getCpuTime() {
+    return process.info().totalCpuDuration().orElseThrow();
   }
 
   boolean isAlive() {

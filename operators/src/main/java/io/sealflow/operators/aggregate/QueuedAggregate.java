@@ -2,20 +2,16 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.operators.keyed.OperatorContext;
-import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.RowList;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.time.RowQueue;
 import io.sealflow.protocol.batch.Batch;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * A rolling aggregate that keeps the time and the argument of its records in a {@link RowQueue}.

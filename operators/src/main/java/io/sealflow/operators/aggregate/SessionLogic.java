@@ -1,9 +1,8 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.api.FieldType;
-import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
@@ -19,7 +18,6 @@ import io.sealflow.operators.time.EventTimes;
 import io.sealflow.operators.time.Generations;
 import io.sealflow.operators.time.KeyActivity;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.ArrayList;
@@ -121,7 +119,10 @@ final class SessionLogic implements OperatorLogic {
         continue;
       }
       long instant = getLastInstant(slots, row);
-      if (instant < limit || (instant == limit && !isLast && CanonicalOrder.compareRows(keys, row, keys, keys.rowCount() - 1) <= 0)) {
+      if (instant < limit
+          || (instant == limit
+              && !isLast
+              && CanonicalOrder.compareRows(keys, row, keys, keys.rowCount() - 1) <= 0)) {
         instants[endedCount] = instant;
         endedRows[endedCount++] = row;
       } else {

@@ -1,11 +1,7 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.operators.state.LongArrayCodec;
 import io.sealflow.api.Codec;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import io.sealflow.operators.state.LongArrayCodec;
 import java.util.Arrays;
 
 /**
@@ -13,8 +9,7 @@ import java.util.Arrays;
  * of used elements, itself included.
  */
 final class SketchArrays {
-  static final Codec<long[]> CODEC =
-new LongArrayCodec(SketchArrays::getEnd);
+  static final Codec<long[]> CODEC = new LongArrayCodec(SketchArrays::getEnd);
 
   private SketchArrays() {}
 

@@ -13,18 +13,22 @@ import io.sealflow.operators.time.RowQueue;
 import io.sealflow.protocol.batch.Batch;
 import java.math.BigInteger;
 
-/** A rolling aggregate of numbers that undoes the addition of each record that leaves the window. */
+/**
+ * A rolling aggregate of numbers that undoes the addition of each record that leaves the window.
+ */
 abstract class SubtractingAggregate implements RollingAggregate {
   private final NumberQueue queue;
   private final int valueColumn;
 
-  SubtractingAggregate(OperatorContext context, StateLayout layout, String name, boolean hasValues) {
+  SubtractingAggregate(
+      OperatorContext context, StateLayout layout, String name, boolean hasValues) {
     queue = new NumberQueue(context, layout, name, hasValues);
     valueColumn = hasValues ? QueuedAggregate.VALUE_COLUMN : 0;
   }
 
   @Override
-  public void addRows(Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts) {
+  public void addRows(
+      Chunk chunk, Batch arguments, long[] mask, VectorBuilder results, long[] counts) {
     RowQueue.Partitions partitions = chunk.partitions();
     Slots slots = partitions.slots();
     long[] times = chunk.times().values();
@@ -33,7 +37,8 @@ abstract class SubtractingAggregate implements RollingAggregate {
     for (int row = 0; row < slots.getCount(); row++) {
       long[] words = slots.getWords(row);
       int offset = slots.getOffset(row);
-      while (!queue.isEmpty(words, offset) && EventTimes.hasElapsed(queue.getFirstTime(words, offset), chunk.size(), times[row])) {
+      while (!queue.isEmpty(words, offset)
+          && EventTimes.hasElapsed(queue.getFirstTime(words, offset), chunk.size(), times[row])) {
         addValue(slots, row, queue.getFirstValue(words, offset), -1);
         queue.removeFirst(partitions, row);
       }
@@ -98,7 +103,9 @@ abstract class SubtractingAggregate implements RollingAggregate {
       } else if (carry == 0) {
         results.getValues()[row] = words[index];
       } else {
-        results.setExactValue(row, BigInteger.valueOf(carry).shiftLeft(Long.SIZE).add(BigInteger.valueOf(words[index])));
+        results.setExactValue(
+            row,
+            BigInteger.valueOf(carry).shiftLeft(Long.SIZE).add(BigInteger.valueOf(words[index])));
       }
     }
   }
@@ -117,11 +124,14 @@ abstract class SubtractingAggregate implements RollingAggregate {
 
     @Override
     void addValue(Slots slots, int row, long value, int sign) {
-      slots.setObject(row, sumObject, getSum(slots, row).addValue(Double.longBitsToDouble(value), sign));
+      slots.setObject(
+          row, sumObject, getSum(slots, row).addValue(Double.longBitsToDouble(value), sign));
     }
 
     private ExactFloatSum getSum(Slots slots, int row) {
-      return slots.getObject(row, sumObject) instanceof ExactFloatSum sum ? sum : ExactFloatSum.ZERO;
+      return slots.getObject(row, sumObject) instanceof ExactFloatSum sum
+          ? sum
+          : ExactFloatSum.ZERO;
     }
 
     @Override
@@ -139,7 +149,8 @@ abstract class SubtractingAggregate implements RollingAggregate {
   static final class Statistic extends SubtractingAggregate {
     private final InvertibleAccumulator accumulator;
 
-    Statistic(OperatorContext context, StateLayout layout, String name, Expression.Aggregate aggregate) {
+    Statistic(
+        OperatorContext context, StateLayout layout, String name, Expression.Aggregate aggregate) {
       super(context, layout, name, true);
       accumulator = InvertibleAccumulator.create(aggregate, layout, name);
     }

@@ -35,7 +35,11 @@ final class EntryHeap {
     for (int index = KEY_OFFSET; index < KEY_OFFSET + Long.BYTES; index++) {
       keyPrefix = (keyPrefix << Byte.SIZE) | (index < entry.length ? entry[index] & 0xFF : 0);
     }
-    siftUp(size++, ByteBuffer.wrap(entry).getLong() ^ Long.MIN_VALUE, keyPrefix ^ Long.MIN_VALUE, entry);
+    siftUp(
+        size++,
+        ByteBuffer.wrap(entry).getLong() ^ Long.MIN_VALUE,
+        keyPrefix ^ Long.MIN_VALUE,
+        entry);
   }
 
   /** Removes the least entry. The heap must not be empty. */
@@ -48,7 +52,10 @@ final class EntryHeap {
     for (int child = 1; child < size; child = ARITY * hole + 1) {
       int best = child;
       for (int other = child + 1; other < Math.min(size, child + ARITY); other++) {
-        best = isLess(prefixes[2 * other], prefixes[2 * other + 1], entries[other], best) ? other : best;
+        best =
+            isLess(prefixes[2 * other], prefixes[2 * other + 1], entries[other], best)
+                ? other
+                : best;
       }
       setEntry(hole, prefixes[2 * best], prefixes[2 * best + 1], entries[best]);
       hole = best;
@@ -63,7 +70,9 @@ final class EntryHeap {
 
   private void siftUp(int start, long time, long keyPrefix, byte[] entry) {
     int hole = start;
-    for (int parent = (hole - 1) / ARITY; hole > 0 && isLess(time, keyPrefix, entry, parent); parent = (hole - 1) / ARITY) {
+    for (int parent = (hole - 1) / ARITY;
+        hole > 0 && isLess(time, keyPrefix, entry, parent);
+        parent = (hole - 1) / ARITY) {
       setEntry(hole, prefixes[2 * parent], prefixes[2 * parent + 1], entries[parent]);
       hole = parent;
     }
@@ -74,7 +83,9 @@ final class EntryHeap {
     if (time != prefixes[2 * index]) {
       return time < prefixes[2 * index];
     }
-    return keyPrefix == prefixes[2 * index + 1] ? Arrays.compareUnsigned(entry, entries[index]) < 0 : keyPrefix < prefixes[2 * index + 1];
+    return keyPrefix == prefixes[2 * index + 1]
+        ? Arrays.compareUnsigned(entry, entries[index]) < 0
+        : keyPrefix < prefixes[2 * index + 1];
   }
 
   private void setEntry(int index, long time, long keyPrefix, byte[] entry) {

@@ -1,6 +1,5 @@
 package io.sealflow.operators.state;
 
-import java.util.ArrayList;
 import io.sealflow.api.Field;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.bytes.WireWriter;
@@ -8,9 +7,9 @@ import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
 import io.sealflow.store.WriteBatch;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +71,9 @@ public final class TimedKeyQueue {
   /** Removes and returns the first entry if it is before {@code timeMillis}. */
   public @Nullable Entry pollEntry(long timeMillis) {
     byte[] entry = pollBytes(timeMillis);
-    return entry == null ? null : new Entry(readTime(entry), keyCodec.decodeKeys(List.of(readKey(entry))));
+    return entry == null
+        ? null
+        : new Entry(readTime(entry), keyCodec.decodeKeys(List.of(readKey(entry))));
   }
 
   /** Removes and returns the first entries before {@code timeMillis}, up to {@code maxCount}. */
@@ -89,7 +90,10 @@ public final class TimedKeyQueue {
   private byte @Nullable [] pollBytes(long timeMillis) {
     byte[] inHeap = heap.peekEntry();
     Overflow source =
-        overflow != null && (inHeap == null || Arrays.compareUnsigned(overflow.cursor.getKey(), inHeap) < 0) ? overflow : null;
+        overflow != null
+                && (inHeap == null || Arrays.compareUnsigned(overflow.cursor.getKey(), inHeap) < 0)
+            ? overflow
+            : null;
     byte[] first = source == null ? inHeap : source.cursor.getKey();
     if (first == null || readTime(first) >= timeMillis) {
       return null;

@@ -1,9 +1,9 @@
 package io.sealflow.operators.time;
 
-import io.sealflow.operators.state.LongArrayCodec;
 import io.sealflow.api.Codec;
 import io.sealflow.operators.collection.PageTable;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.state.LongArrayCodec;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
@@ -59,7 +59,9 @@ public final class NumberQueue {
     firstRowWord = layout.addWords(name + " first row", width);
     pagesWord = layout.addWord(name + " pages");
     ringObject = layout.addObject(name + " ring", CODEC);
-    pages = new PageTable<>(context, name, List.of(), pageLayout -> pageLayout.addObject("rows", CODEC));
+    pages =
+        new PageTable<>(
+            context, name, List.of(), pageLayout -> pageLayout.addObject("rows", CODEC));
   }
 
   /** Loads both ends of each ring into the processor's cache, in loops that overlap the misses. */
@@ -73,7 +75,9 @@ public final class NumberQueue {
       if (slots.getObject(row, ringObject) instanceof long[] ring) {
         long[] words = slots.getWords(row);
         int start = getField(words, slots.getOffset(row), ringStart);
-        sum += ring[getIndex(ring, start)] + ring[getIndex(ring, start + getField(words, slots.getOffset(row), ringSize))];
+        sum +=
+            ring[getIndex(ring, start)]
+                + ring[getIndex(ring, start + getField(words, slots.getOffset(row), ringSize))];
       }
     }
     prefetchSink = sum;
@@ -85,7 +89,9 @@ public final class NumberQueue {
   }
 
   public long getSize(long[] words, int offset) {
-    return (isEmpty(words, offset) ? 0 : 1) + getField(words, offset, ringSize) + (long) PAGE_ROW_COUNT * (int) words[offset + pagesWord];
+    return (isEmpty(words, offset) ? 0 : 1)
+        + getField(words, offset, ringSize)
+        + (long) PAGE_ROW_COUNT * (int) words[offset + pagesWord];
   }
 
   public long getFirstTime(long[] words, int offset) {
@@ -107,9 +113,19 @@ public final class NumberQueue {
     }
     long[] ring = (long[]) slots.getObject(row, ringObject);
     int size = getField(words, offset, ringSize);
-    if (ring != null && size >= PAGE_ROW_COUNT && size == PAGE_ROW_COUNT + ((int) words[offset + pagesWord] == 0 ? PAGE_ROW_COUNT : getField(words, offset, headSize))) {
+    if (ring != null
+        && size >= PAGE_ROW_COUNT
+        && size
+            == PAGE_ROW_COUNT
+                + ((int) words[offset + pagesWord] == 0
+                    ? PAGE_ROW_COUNT
+                    : getField(words, offset, headSize))) {
       size -= PAGE_ROW_COUNT;
-      storePage(partitions, row, copyRows(ring, getField(words, offset, ringStart) + size, PAGE_ROW_COUNT, PAGE_ROW_COUNT));
+      storePage(
+          partitions,
+          row,
+          copyRows(
+              ring, getField(words, offset, ringStart) + size, PAGE_ROW_COUNT, PAGE_ROW_COUNT));
       setField(words, offset, headSize, size);
     } else if (ring == null || size * width == ring.length) {
       ring = resizeRing(slots, row, ring, Math.max(MIN_RING_ROW_COUNT, 2 * size));
@@ -149,7 +165,10 @@ public final class NumberQueue {
   private void storePage(RowQueue.Partitions partitions, int row, long[] page) {
     Slots slots = partitions.slots();
     long range = slots.getWords(row)[slots.getOffset(row) + pagesWord]++;
-    pages.writePage(PageTable.copyKey(partitions.keys(), row), (int) (range >>> Integer.SIZE) + (int) range, page);
+    pages.writePage(
+        PageTable.copyKey(partitions.keys(), row),
+        (int) (range >>> Integer.SIZE) + (int) range,
+        page);
   }
 
   /** Moves the first page to the front of {@code ring}, which has the greatest capacity. */
@@ -176,7 +195,13 @@ public final class NumberQueue {
     long[] words = slots.getWords(row);
     int offset = slots.getOffset(row);
     long[] resized =
-        ring == null ? new long[capacity * width] : copyRows(ring, getField(words, offset, ringStart), getField(words, offset, ringSize), capacity);
+        ring == null
+            ? new long[capacity * width]
+            : copyRows(
+                ring,
+                getField(words, offset, ringStart),
+                getField(words, offset, ringSize),
+                capacity);
     setField(words, offset, ringStart, 0);
     slots.setObject(row, ringObject, resized);
     return resized;
