@@ -52,6 +52,15 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean containsCommitted(LogId log, long offset) {
+    boolean isStored = false;
+    for (CommittedLogs role : roles) {
+      isStored |= role.containsCommitted(log, offset);
+    }
+    return isStored && isRegistered && offset < getReadLimit(log);
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     boolean isRecovering = !isRegistered;
     for (CommittedLogs role : roles) {

@@ -10,6 +10,11 @@ public interface CommittedLogs {
   /** Returns the entry, or null unless this node holds it intact and knows that it is committed. */
   @Nullable LogEntry readCommitted(LogId log, long offset);
 
+  /** As {@link #readCommitted}, but may read nothing, and then misses a corrupt entry. */
+  default boolean containsCommitted(LogId log, long offset) {
+    return readCommitted(log, offset) != null;
+  }
+
   /** Returns the highest committed end offset of {@code log} that this node knows, or 0. */
   long getCommittedOffset(LogId log);
 

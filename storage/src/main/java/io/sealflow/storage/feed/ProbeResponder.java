@@ -104,7 +104,7 @@ final class ProbeResponder {
     if (committedOffset <= offset) {
       return logs.isRecovering(log) ? FeedMessages.UNAVAILABLE : committedOffset;
     }
-    if (logs.readCommitted(log, offset) == null) {
+    if (!logs.containsCommitted(log, offset)) {
       return FeedMessages.UNAVAILABLE;
     }
     return logs.isRecovering(log) ? committedOffset + 1 : committedOffset;

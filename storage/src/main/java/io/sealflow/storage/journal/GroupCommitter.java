@@ -16,7 +16,7 @@ import java.util.function.ObjLongConsumer;
 final class GroupCommitter {
   static final RecordCodec<LogEntry> ENTRY_CODEC = RecordCodec.of(LogEntry.class);
   private static final int MAX_GROUP_BYTES = 4 << 20;
-  private static final int MAX_UNREQUESTED_BYTES = 256 << 10;
+  private static final int MAX_UNREQUESTED_BYTES = 1 << 20;
 
   private record Waiter(long recordCount, Runnable onDurable) {}
 

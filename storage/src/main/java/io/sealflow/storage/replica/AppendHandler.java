@@ -1,5 +1,6 @@
 package io.sealflow.storage.replica;
 
+import io.sealflow.logclient.writer.ArrivalForecast;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.writer.PeerOutbox;
@@ -68,6 +69,7 @@ final class AppendHandler {
   private static final class WriterSession {
     final LogReplica replica;
     final EventRate eventRate;
+    final ArrivalForecast.Sender arrivals = new ArrivalForecast.Sender();
     final MarkAdmission markAdmission = new MarkAdmission();
     @Nullable Peer peer;
     long peerWriterId;
@@ -94,6 +96,7 @@ final class AppendHandler {
   private final NodeContext context;
   private final ClusterMetadata metadata;
   private final Journal journal;
+  private final SyncScheduler syncs;
   private final EntryComparator comparator;
   private final PeerOutbox<Acknowledgement> outbox;
   private final LogMap<WriterSession> sessions = new LogMap<>();
@@ -113,7 +116,9 @@ final class AppendHandler {
   private long reportedAcknowledgementNanos;
 
   AppendHandler(
-      NodeContext context, ClusterMetadata metadata, Journal journal, EntryComparator comparator) {
+      NodeContext context, ClusterMetadata metadata, Journal journal, SyncScheduler syncs, EntryComparator comparator) {
+    this.syncs = syncs;
+    syncs.setGroupListener(this::syncTails);
     this.comparator = comparator;
     this.context = context;
     this.metadata = metadata;
@@ -144,7 +149,7 @@ final class AppendHandler {
 
   /** Acknowledges the tail of {@code log} once it is durable. */
   void acknowledgeTail(LogId log) {
-    queueAcknowledgement(requireNonNull(sessions.get(log)));
+    queueAcknowledgement(requireNonNull(sessions.get(log)), false, context.loop().getMonotonicNanos());
   }
 
   void adviseRoll(LogId log, long segmentNumber) {
@@ -353,7 +358,7 @@ final class AppendHandler {
     if (violation != null) {
       rejectAppend(peer, append, AppendStatus.INVALID, violation);
     } else if (append.acknowledgementRequested()) {
-      queueAcknowledgement(session);
+      queueAcknowledgement(session, !append.entries().isEmpty(), nowNanos);
     }
     return true;
   }
@@ -429,12 +434,10 @@ final class AppendHandler {
     }
   }
 
-  private void queueAcknowledgement(WriterSession session) {
+  private void queueAcknowledgement(WriterSession session, boolean hasEntries, long nowNanos) {
+    syncs.addRequest(session.arrivals, hasEntries, nowNanos);
     if (!session.acknowledgementQueued) {
       session.acknowledgementQueued = true;
-      if (unacknowledgedSessions.isEmpty()) {
-        context.loop().execute(this::syncTails);
-      }
       unacknowledgedSessions.add(session);
     }
   }

@@ -86,6 +86,7 @@ final class EntryComparator {
   private final NodeContext context;
   private final int nodeId;
   private final Journal journal;
+  private final SyncScheduler syncs;
   private final LogMap<LogReplica> replicas;
   private final Consumer<LogReplica> onCompared;
   private final PeerOutbox<EntryHash> outbox;
@@ -103,10 +104,12 @@ final class EntryComparator {
   EntryComparator(
       NodeContext context,
       Journal journal,
+      SyncScheduler syncs,
       LogMap<LogReplica> replicas,
       Consumer<LogReplica> onCompared) {
     this.context = context;
     this.journal = journal;
+    this.syncs = syncs;
     this.replicas = replicas;
     this.onCompared = onCompared;
     nodeId = context.node().id();
@@ -234,7 +237,7 @@ final class EntryComparator {
     if (compared.offset() > replica.getEvidence().confirmedOffset()) {
       journal.setWatermark(
           replica.log, ReplicaAttachment.encodeWatermark(epoch, compared.offset()));
-      journal.sync(
+      syncs.syncWithNextGroup(
           () -> {
             if (isOpen(replica, epoch)) {
               replica.addEvidence(epoch, CommitEvidence.ofConfirmation(compared.offset()));

@@ -73,8 +73,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     this.metadata = metadata;
     this.controller = controller;
     this.journal = journal;
-    comparator = new EntryComparator(context, journal, replicas, this::handleFilledGap);
-    appendHandler = new AppendHandler(context, metadata, journal, comparator);
+    SyncScheduler syncs = new SyncScheduler(context.loop(), journal);
+    comparator = new EntryComparator(context, journal, syncs, replicas, this::handleFilledGap);
+    appendHandler = new AppendHandler(context, metadata, journal, syncs, comparator);
     gapFiller =
         new GapFiller(context, metadata, journal, replicas, comparator, this::handleFilledGap);
     new FetchServer(context, journal, replicas);
@@ -97,6 +98,12 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   public @Nullable LogEntry readCommitted(LogId log, long offset) {
     LogReplica replica = replicas.get(log);
     return replica == null ? null : replica.readCommitted(offset);
+  }
+
+  @Override
+  public boolean containsCommitted(LogId log, long offset) {
+    LogReplica replica = replicas.get(log);
+    return replica != null && replica.containsCommitted(offset);
   }
 
   @Override

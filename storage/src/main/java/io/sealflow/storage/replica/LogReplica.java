@@ -37,6 +37,7 @@ final class LogReplica {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
 
   private static final LogEntry LOST_ENTRY = new LogEntry.Mark(SealMap.EMPTY);
+  private static final long NOT_SERVED = Long.MIN_VALUE;
   static final long MAX_FETCH_BYTES = 256 << 10;
   private static final int MAX_FETCH_ENTRY_COUNT = 4096;
 
@@ -308,18 +309,24 @@ final class LogReplica {
   }
 
   @Nullable LogEntry readCommitted(long offset) {
-    if (offset >= committedOffset || (tail != null && offset >= tail.getOffset())) {
-      return null;
-    }
-    if (tail != null && offset >= tail.startOffset) {
-      return readCompared(tail.epoch, offset);
-    }
-    Segment segment = record.findSegment(offset);
-    return segment == null ? null : readCompared(segment.epoch(), offset);
+    long epoch = findServedEpoch(offset);
+    return epoch == NOT_SERVED ? null : readEntry(epoch, offset);
   }
 
-  private @Nullable LogEntry readCompared(long epoch, long offset) {
-    return offset < getComparedOffset(epoch) ? readEntry(epoch, offset) : null;
+  boolean containsCommitted(long offset) {
+    long epoch = findServedEpoch(offset);
+    return epoch != NOT_SERVED && isStored(epoch, offset);
+  }
+
+  /** Returns the epoch of {@code offset}, or NOT_SERVED unless it is committed and compared. */
+  private long findServedEpoch(long offset) {
+    if (offset >= committedOffset || (tail != null && offset >= tail.getOffset())) {
+      return NOT_SERVED;
+    }
+    Segment segment =
+        tail != null && offset >= tail.startOffset ? tail.segment : record.findSegment(offset);
+    long epoch = segment == null ? NOT_SERVED : segment.epoch();
+    return offset < getComparedOffset(epoch) ? epoch : NOT_SERVED;
   }
 
   /** Returns false if {@link #findGap} is sure to find nothing. */

@@ -34,13 +34,21 @@ final class SegmentTail {
   /** More than a producer resends between two reports to the controllers. */
   private static final int MAX_RECENT_MARK_COUNT = 128;
 
+  /** A state has a list of all recent entries, so only this many uncommitted ones keep theirs. */
+  private static final int MAX_UNCOMMITTED_STATE_COUNT = 8;
+
   /** An entry from {@link #checkpointOffset} to the tail, without its rows. */
   private static final class UncommittedEntry {
     final LogEntry entry;
+
+    /** The state after the entry, or null if its commit has to compute that again. */
+    final @Nullable ProducerState state;
+
     @Nullable UncommittedEntry next;
 
-    UncommittedEntry(LogEntry entry) {
+    UncommittedEntry(LogEntry entry, @Nullable ProducerState state) {
       this.entry = entry;
+      this.state = state;
     }
   }
 
@@ -147,12 +155,13 @@ final class SegmentTail {
     }
     while (checkpointOffset < committedOffset && firstUncommitted != null) {
       LogEntry entry = firstUncommitted.entry;
+      ProducerState state = firstUncommitted.state;
       firstUncommitted = firstUncommitted.next;
       checkpointOffset++;
       if (entry instanceof LogEntry.Mark) {
         marksOffset = checkpointOffset;
       }
-      checkpointState = checkpointState.apply(entry).addEventTimes(tailState.eventTimes());
+      checkpointState = (state == null ? checkpointState.apply(entry) : state).addEventTimes(tailState.eventTimes());
     }
   }
 
@@ -195,7 +204,7 @@ final class SegmentTail {
   }
 
   private void addUncommitted(LogEntry entry) {
-    UncommittedEntry added = new UncommittedEntry(entry);
+    UncommittedEntry added = new UncommittedEntry(entry, tailOffset - checkpointOffset < MAX_UNCOMMITTED_STATE_COUNT ? tailState : null);
     if (lastUncommitted == null) {
       firstUncommitted = added;
     } else {
