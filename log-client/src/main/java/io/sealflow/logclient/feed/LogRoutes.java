@@ -58,8 +58,8 @@ final class LogRoutes {
     int idleTicks;
     int stalledTicks;
 
-    // The offset and the version of the locator for which the replicas were last looked up.
-    long lookupOffset;
+    // The replicas are valid below this offset, at this version of the locator.
+    long lookupEndOffset;
     long lookupVersion;
 
     List<Integer> server = List.of();
@@ -316,8 +316,8 @@ final class LogRoutes {
       route.isProbed =
           avoidsSlowServers
               || (route.offset == route.probeRoundOffset
-                  && route.server.stream().noneMatch(isQueued::test))
-              || !route.server.equals(route.replicas.stream().limit(1).toList());
+                  && (route.server.isEmpty() || !isQueued.test(route.server.get(0))))
+              || !(route.replicas.isEmpty() || isServedByFirstReplica(route));
       route.probeRoundOffset = route.offset;
       if (!route.isProbed) {
         Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);
@@ -386,18 +386,32 @@ final class LogRoutes {
    * An idle reader of many logs would otherwise choose the server of each in every round.
    */
   private boolean isSettled(Route route, IntPredicate isResponsive) {
-    return route.lookupVersion != 0
-        && route.lookupOffset == route.offset
-        && route.maxReportedOffset <= route.offset
-        && !route.server.isEmpty()
-        && route.server.get(0).equals(route.replicas.get(0))
-        && route.lookupVersion == locator.getPlacementVersion(route.log)
+    return route.maxReportedOffset <= route.offset
+        && isServedByFirstReplica(route)
+        && hasCurrentReplicas(route)
         && isResponsive.test(route.server.get(0));
   }
 
+  private static boolean isServedByFirstReplica(Route route) {
+    return !route.server.isEmpty()
+        && !route.replicas.isEmpty()
+        && route.server.get(0).equals(route.replicas.get(0));
+  }
+
+  private boolean hasCurrentReplicas(Route route) {
+    return route.lookupVersion != 0
+        && route.offset < route.lookupEndOffset
+        && route.lookupVersion == locator.getPlacementVersion(route.log)
+        && locator.findEndOffset(route.log).isEmpty();
+  }
+
   private void updateReplicas(Route route) {
+    // The replicas of an output also depend on the pipeline version. Only sources have many logs.
+    if (group.kind() == LogGroup.Kind.SOURCE && hasCurrentReplicas(route)) {
+      return;
+    }
     route.lookupVersion = locator.getPlacementVersion(route.log);
-    route.lookupOffset = route.offset;
+    route.lookupEndOffset = locator.getPlacementEnd(route.log, route.offset);
     List<Integer> replicas = getReplicaNodes(route, route.offset);
     if (!replicas.equals(route.replicas)) {
       route.replicas = replicas;
@@ -420,6 +434,12 @@ final class LogRoutes {
     }
     if (!avoidsSlowServers && route.probeRoundOffset >= 0) {
       requiredOffset = Math.min(requiredOffset, route.probeRoundOffset + 1);
+    }
+    if (isServedByFirstReplica(route)
+        && route.latestOffsets[0] >= requiredOffset
+        && isResponsive.test(route.server.get(0))
+        && !avoidedServers.isAvoided(route.server.get(0))) {
+      return route.server;
     }
     List<Integer> candidates = new ArrayList<>(route.replicas.size());
     for (int index = 0; index < route.replicas.size(); index++) {

@@ -29,6 +29,14 @@ public interface LogLocator {
    */
   List<Integer> getReplicaNodes(LogId log, long offset);
 
+  /**
+   * Returns an offset up to which the entries from {@code offset} on have the same replicas, for as
+   * long as {@link #getPlacementVersion} is unchanged.
+   */
+  default long getPlacementEnd(LogId log, long offset) {
+    return offset + 1;
+  }
+
   /** Returns the ids of the nodes that hold the end of {@code log}. Empty if there is none yet. */
   default List<Integer> getLastReplicaNodes(LogId log) {
     return getReplicaNodes(log, Long.MAX_VALUE - 1);

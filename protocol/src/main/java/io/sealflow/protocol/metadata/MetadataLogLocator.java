@@ -62,6 +62,12 @@ final class MetadataLogLocator implements LogLocator {
   }
 
   @Override
+  public long getPlacementEnd(LogId log, long offset) {
+    WrittenLog.Segment segment = metadata.getWrittenLog(log).findSegment(offset);
+    return segment == null ? offset + 1 : segment.endOffset();
+  }
+
+  @Override
   public List<Integer> getLastReplicaNodes(LogId log) {
     List<WrittenLog.Segment> segments = metadata.getWrittenLog(log).segments();
     return segments.isEmpty()

@@ -1,8 +1,8 @@
 package io.sealflow.storage.replica;
 
-import io.sealflow.logclient.writer.ArrivalForecast;
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.logclient.writer.ArrivalForecast;
 import io.sealflow.logclient.writer.PeerOutbox;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
@@ -116,7 +116,11 @@ final class AppendHandler {
   private long reportedAcknowledgementNanos;
 
   AppendHandler(
-      NodeContext context, ClusterMetadata metadata, Journal journal, SyncScheduler syncs, EntryComparator comparator) {
+      NodeContext context,
+      ClusterMetadata metadata,
+      Journal journal,
+      SyncScheduler syncs,
+      EntryComparator comparator) {
     this.syncs = syncs;
     syncs.setGroupListener(this::syncTails);
     this.comparator = comparator;
@@ -149,7 +153,8 @@ final class AppendHandler {
 
   /** Acknowledges the tail of {@code log} once it is durable. */
   void acknowledgeTail(LogId log) {
-    queueAcknowledgement(requireNonNull(sessions.get(log)), false, context.loop().getMonotonicNanos());
+    queueAcknowledgement(
+        requireNonNull(sessions.get(log)), false, context.loop().getMonotonicNanos());
   }
 
   void adviseRoll(LogId log, long segmentNumber) {

@@ -161,7 +161,9 @@ final class SegmentTail {
       if (entry instanceof LogEntry.Mark) {
         marksOffset = checkpointOffset;
       }
-      checkpointState = (state == null ? checkpointState.apply(entry) : state).addEventTimes(tailState.eventTimes());
+      checkpointState =
+          (state == null ? checkpointState.apply(entry) : state)
+              .addEventTimes(tailState.eventTimes());
     }
   }
 
@@ -204,7 +206,9 @@ final class SegmentTail {
   }
 
   private void addUncommitted(LogEntry entry) {
-    UncommittedEntry added = new UncommittedEntry(entry, tailOffset - checkpointOffset < MAX_UNCOMMITTED_STATE_COUNT ? tailState : null);
+    UncommittedEntry added =
+        new UncommittedEntry(
+            entry, tailOffset - checkpointOffset < MAX_UNCOMMITTED_STATE_COUNT ? tailState : null);
     if (lastUncommitted == null) {
       firstUncommitted = added;
     } else {
