@@ -70,7 +70,7 @@ Three runs of `main` at `fa6f5d33` on one-core machines with mutual TLS, all ver
 | | Three neighbors do so for 70 s | **20 s**, and current 32 s after the start, while they were still slow | 0.3 s |
 | | Six neighbors do so for 30 s | **29 s**, and current 20 s after the end | **3.6 s** |
 | | One worker of each zone does so for 40 s | 1.5 s once, otherwise under 0.8 s | 0.3 s |
-| | Ten machines of one zone are cut off | 0.8 s, and 2.5 and 2.7 s once each, at the times of shard moves | 0.5 s |
+| | Ten machines of one zone are cut off | 0.9 s, but 2.5 s when their shards moved, and 2.7 s for the last window | 0.5 s |
 
 The median ingest machine was 64% busy and the busiest 90%, of which its host withheld up to 44 points. So the thresholds of 85% and 90% leave room, and a slow disk or link behaves as in the simulator.
 
