@@ -66,11 +66,6 @@ final class FallbackRouter {
     }
 
     @Override
-    public boolean isRefused() {
-      return directPeer.isRefused();
-    }
-
-    @Override
     public void send(Message message) {
       directPeer.send(message);
       long nowNanos = context.loop().getMonotonicNanos();

@@ -189,7 +189,7 @@ public final class NodeRegistry {
       // A new leader leaves each node's state as it is until it has evidence.
       boolean isLive =
           reportTick == null
-              ? node.live() && tick <= (hasEnded(node) ? 1L : 2L) * timeout
+              ? node.live() && tick <= getFirstTimeoutFactor(node) * timeout
               : tick - reportTick <= timeout;
       if (isLive != node.live()) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
@@ -203,12 +203,12 @@ public final class NodeRegistry {
   }
 
   /**
-   * Such a node gets no extra time to find the new leader. It is often the former leader, and until
-   * it is down, its logs do not roll and a second restart can block them.
+   * A node gets extra time to find a new leader, but the leader contacts each controller at once. A
+   * silent one is often the former leader. Until it is down, its logs do not roll, and a second
+   * fault can block them.
    */
-  private boolean hasEnded(NodeRecord node) {
-    return node.hasRole(NodeRole.CONTROLLER)
-        && context.getNetwork().getPeer(node.spec().id()).isRefused();
+  private static long getFirstTimeoutFactor(NodeRecord node) {
+    return node.hasRole(NodeRole.CONTROLLER) ? 1 : 2;
   }
 
   private void collectMetrics(Metrics.Samples samples) {
