@@ -8,6 +8,7 @@ import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Topology;
@@ -93,6 +94,9 @@ final class ProgressReporter {
     int intervalCount = 0;
     long markBytes = 0;
     for (ProducerProgress progress : provider.getProducerProgress()) {
+      if (hasEnded(progress)) {
+        continue;
+      }
       boolean includesLog = isIncluded.test(progress.log());
       SentMarks sent = sentMarks.getOrDefault(progress.log(), NOTHING_SENT);
       // In another epoch the log may belong to another name, whose marks start empty.
@@ -113,6 +117,23 @@ final class ProgressReporter {
       }
     }
     return reports;
+  }
+
+  /**
+   * Returns whether the log is closed, so that its record holds all that a report would, and its
+   * producer cannot expire any more. Short sessions leave thousands of such logs.
+   */
+  private boolean hasEnded(ProducerProgress progress) {
+    if (progress.intactSegment() != ProducerProgress.NO_SEGMENT) {
+      return false;
+    }
+    WrittenLog log = metadata.getWrittenLog(progress.log());
+    if (log.status() != WrittenLog.Status.CLOSED || progress.storedOffset() > log.baseOffset()) {
+      return false;
+    }
+    ProducerRecord producer = metadata.getProducer(progress.log());
+    return progress.marks().getMinTime() == SealMap.CLOSED
+        || (producer != null && !producer.isMember());
   }
 
   private boolean canWaitForHeartbeat(ProducerProgress progress, SentMarks sent) {

@@ -15,14 +15,12 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +34,12 @@ final class LogAllocation {
   /** The digests of the latest retired names are kept whole up to this total size. */
   private static final long MAX_RETIRED_DIGEST_BYTES = 8 << 20;
 
-  /** Smaller digests are not worth truncating. */
-  private static final long MIN_TRUNCATED_DIGEST_BYTES = 512;
-
   private final ClusterMetadata metadata;
   private final SourceProgress source;
   private final Transaction transaction;
   private final RandomGenerator random;
   private final Predicate<String> hasRequest;
-  private @Nullable Queue<ProducerRecord> reusableRecords;
+  private @Nullable Iterator<ProducerRecord> reusableRecords;
   private int logCount;
   private int retiredCount;
 
@@ -86,7 +81,7 @@ final class LogAllocation {
   /** Returns the record that {@code name} has before it joins. */
   ProducerRecord allocateLog(String name) {
     reusableRecords = reusableRecords == null ? findReusableRecords() : reusableRecords;
-    ProducerRecord former = reusableRecords.poll();
+    ProducerRecord former = reusableRecords.hasNext() ? reusableRecords.next() : null;
     ProducerRecord record =
         new ProducerRecord(
             source.getIndex(),
@@ -134,15 +129,12 @@ final class LogAllocation {
     if (retiredCount == 0) {
       return;
     }
-    List<RetiredProducer> retired =
-        metadata.getRecords(
-            RecordKey.Kind.RETIRED_PRODUCER, source.getIndex(), RetiredProducer.class);
-    truncateOldestDigests(retired);
+    Collection<RetiredProducer> retired = source.getRetiredNames().getOldestFirst();
+    truncateOldestDigests();
     int excessCount = retired.size() + retiredCount - MAX_RETIRED_COUNT;
     if (excessCount > 0) {
       retired.stream()
           .filter(producer -> !hasRequest.test(producer.name()))
-          .sorted(Comparator.comparingLong(RetiredProducer::membershipVersion))
           .limit(excessCount)
           .forEach(
               producer ->
@@ -154,12 +146,10 @@ final class LogAllocation {
     }
   }
 
-  private void truncateOldestDigests(List<RetiredProducer> retired) {
+  private void truncateOldestDigests() {
     List<RetiredProducer> newestFirst =
-        retired.stream()
-            .filter(producer -> producer.state().getDigestBytes() >= MIN_TRUNCATED_DIGEST_BYTES)
+        source.getRetiredNames().getRecordsWithDigests().stream()
             .filter(producer -> !hasRequest.test(producer.name()))
-            .sorted(Comparator.comparingLong(RetiredProducer::membershipVersion).reversed())
             .toList();
     long byteCount = 0;
     long archiveByteCount = 0;
@@ -187,18 +177,15 @@ final class LogAllocation {
     return DigestArchive.getRecord(metadata, producer.source(), producer.name());
   }
 
-  private Queue<ProducerRecord> findReusableRecords() {
+  private Iterator<ProducerRecord> findReusableRecords() {
     BitSet retainedIndexes = new BitSet();
     metadata
         .getRecords(RecordKey.Kind.MEMBERSHIP_CHANGE, source.getIndex(), MembershipChange.class)
         .forEach(change -> retainedIndexes.set(change.producerIndex()));
-    List<ProducerRecord> records = metadata.getProducers(source.getIndex());
     // One expired name stays, because it keeps time from closing beyond the wall clock.
-    records.stream()
-        .filter(record -> record.state() == State.EXPIRED)
-        .findFirst()
-        .ifPresent(record -> retainedIndexes.set(record.index()));
-    return records.stream()
+    source.findFirstExpired().ifPresent(record -> retainedIndexes.set(record.index()));
+    return source.getProducers().stream()
+        .map(producer -> producer.record)
         .filter(
             record ->
                 !record.isMember()
@@ -206,7 +193,7 @@ final class LogAllocation {
                     && !hasRequest.test(record.name())
                     && metadata.getMarkArchive(record.getLog()).isEmpty()
                     && canReopen(metadata.getWrittenLog(record.getLog())))
-        .collect(Collectors.toCollection(ArrayDeque::new));
+        .iterator();
   }
 
   private static boolean canReopen(WrittenLog log) {

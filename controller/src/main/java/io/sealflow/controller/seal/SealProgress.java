@@ -19,6 +19,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealLimits;
@@ -194,6 +195,9 @@ public final class SealProgress {
       sources.add(
           new SourceProgress(index, topology.sources().get(index), () -> getSelfSealTime(source)));
       archivers.add(new MarkArchiver(context, sources.getLast()));
+      metadata
+          .getRecords(RecordKey.Kind.RETIRED_PRODUCER, index, RetiredProducer.class)
+          .forEach(sources.getLast().getRetiredNames()::putRecord);
       for (ProducerRecord record : metadata.getProducers(index)) {
         addRecord(record);
         addWrittenLog(metadata.getWrittenLog(record.getLog()));
@@ -213,6 +217,12 @@ public final class SealProgress {
       loadSources();
       changeListener.run();
     }
+    change.deleted().stream()
+        .filter(key -> key.kind() == RecordKey.Kind.RETIRED_PRODUCER)
+        .forEach(key -> sources.get(key.first()).getRetiredNames().removeRecord(key.name()));
+    change
+        .getUpdated(RetiredProducer.class)
+        .forEach(record -> sources.get(record.source()).getRetiredNames().putRecord(record));
     change.getUpdated(ProducerRecord.class).forEach(this::addRecord);
     change.getUpdated(WrittenLogRecord.class).forEach(record -> addWrittenLog(record.log()));
     change

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ final class SourceProgress {
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
+  private final RetiredNames retiredNames = new RetiredNames();
+  private @Nullable List<ProducerEntry> cachedMembers;
   private ProducerGroups groups;
   private int memberCount;
   private int expiredCount;
@@ -92,7 +95,23 @@ final class SourceProgress {
   }
 
   List<ProducerEntry> getMembers() {
-    return producers.stream().filter(producer -> producer.record.isMember()).toList();
+    if (cachedMembers == null) {
+      cachedMembers = producers.stream().filter(producer -> producer.record.isMember()).toList();
+    }
+    return cachedMembers;
+  }
+
+  /** Returns the expired producer with the lowest log index. */
+  Optional<ProducerRecord> findFirstExpired() {
+    return producers.stream()
+        .map(producer -> producer.record)
+        .filter(record -> record.state() == ProducerRecord.State.EXPIRED)
+        .limit(expiredCount)
+        .findFirst();
+  }
+
+  RetiredNames getRetiredNames() {
+    return retiredNames;
   }
 
   ProducerGroups getGroups() {
@@ -144,6 +163,7 @@ final class SourceProgress {
 
   /** Takes a committed record. The records of new producers come in the order of their indexes. */
   void setRecord(ProducerRecord record, long nowNanos) {
+    cachedMembers = null;
     if (record.index() == producers.size()) {
       producers.add(new ProducerEntry(record, nowNanos));
     } else {

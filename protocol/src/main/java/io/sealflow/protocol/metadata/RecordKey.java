@@ -2,7 +2,6 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import java.util.Comparator;
 
 /** The identity of a {@link MetadataRecord}. */
 public record RecordKey(Kind kind, int first, int second, String name)
@@ -49,12 +48,6 @@ public record RecordKey(Kind kind, int first, int second, String name)
     SNAPSHOT_CHUNK
   }
 
-  private static final Comparator<RecordKey> ORDER =
-      Comparator.comparing(RecordKey::kind)
-          .thenComparingInt(RecordKey::first)
-          .thenComparingInt(RecordKey::second)
-          .thenComparing(RecordKey::name);
-
   public static RecordKey of(Kind kind, int first, int second) {
     return new RecordKey(kind, first, second, "");
   }
@@ -82,7 +75,15 @@ public record RecordKey(Kind kind, int first, int second, String name)
 
   @Override
   public int compareTo(RecordKey other) {
-    return ORDER.compare(this, other);
+    if (kind != other.kind) {
+      return kind.compareTo(other.kind);
+    }
+    if (first != other.first) {
+      return Integer.compare(first, other.first);
+    }
+    return second == other.second
+        ? name.compareTo(other.name)
+        : Integer.compare(second, other.second);
   }
 
   @Override
