@@ -7,6 +7,7 @@ import io.sealflow.gateway.kafka.ImportOptions;
 import io.sealflow.gateway.kafka.KafkaClients;
 import io.sealflow.gateway.kafka.KafkaExporter;
 import io.sealflow.gateway.kafka.KafkaImporter;
+import io.sealflow.gateway.kafka.PartitionShare;
 import io.sealflow.gateway.registry.SchemaRegistry;
 import io.sealflow.gateway.registry.ValueFormat;
 import java.io.IOException;
@@ -103,7 +104,13 @@ final class KafkaCommand {
               defaultValue = "",
               paramLabel = "TEXT",
               description = "Precedes the partition number in each producer's name.")
-          String producerPrefix)
+          String producerPrefix,
+      @Option(
+              names = "--share",
+              defaultValue = "0/1",
+              paramLabel = "INDEX/COUNT",
+              description = "Be one of COUNT imports, and read the partitions whose number modulo COUNT is INDEX.")
+          String share)
       throws IOException, InterruptedException, ExecutionException {
     if (maxLateness != null && sealsNothing) {
       throw new CommandException(ExitStatus.USAGE, "--max-lateness excludes --no-seal");
@@ -128,7 +135,7 @@ final class KafkaCommand {
                   format,
                   deadLetterTopic != null ? deadLetterTopic : topic + ".dead-letter",
                   maxLateness,
-                  allowsCompaction),
+                  allowsCompaction, PartitionShare.parse(share)),
               partition ->
                   ProducerOptions.of(source, producerPrefix + partition).withoutSessionTimeout())
           .run();

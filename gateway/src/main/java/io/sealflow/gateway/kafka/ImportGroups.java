@@ -2,7 +2,8 @@ package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.ProducerOptions;
 import java.util.Collection;
-import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -28,7 +29,7 @@ final class ImportGroups {
     // No topic name contains a colon.
     String qualifiedGroup = defaultGroup + ":" + source.length();
     try (Admin admin = kafka.createAdmin()) {
-      Optional<String> owner = findSource(listOffsets(admin, defaultGroup, topic));
+      Optional<String> owner = findSource(listOffsets(admin, defaultGroup, topic).values());
       boolean usesDefault =
           owner.isPresent()
               ? owner.get().equals(source)
@@ -54,19 +55,18 @@ final class ImportGroups {
         .findFirst();
   }
 
-  private static List<OffsetAndMetadata> listOffsets(Admin admin, String group, String topic)
+  static Map<TopicPartition, OffsetAndMetadata> listOffsets(Admin admin, String group, String topic)
       throws InterruptedException, ExecutionException {
     try {
       var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
       return offsets.entrySet().stream()
           .filter(entry -> entry.getKey().topic().equals(topic) && entry.getValue() != null)
-          .map(Map.Entry::getValue)
-          .toList();
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     } catch (ExecutionException exception) {
       // An ACL may name exactly the default group.
       if (exception.getCause() instanceof GroupAuthorizationException
           || exception.getCause() instanceof GroupIdNotFoundException) {
-        return List.of();
+        return Map.of();
       }
       throw exception;
     }

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param maxLateness null for an import that seals nothing
  * @param allowsCompaction whether the records that Kafka's compaction has deleted may be skipped
+ * @param share the partitions that it reads
  */
 public record ImportOptions(
     String topic,
     ValueFormat format,
     String deadLetterTopic,
     @Nullable Duration maxLateness,
-    boolean allowsCompaction) {}
+    boolean allowsCompaction, PartitionShare share) {}

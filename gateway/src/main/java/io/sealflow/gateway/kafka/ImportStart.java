@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,10 @@ final class ImportStart {
     groupOffsets.deleteNonce(kafka);
     committedOffsets.values().forEach(identity::checkLabel);
     ImportGroups.checkSource(committedOffsets.values(), source);
+  }
+
+  Collection<OffsetAndMetadata> getCommittedOffsets() {
+    return committedOffsets.values();
   }
 
   boolean hasCommittedOffsets() {

@@ -41,6 +41,8 @@ public final class KafkaImporter {
   private final KafkaClients kafka;
   private final ImportOptions importOptions;
   private final String topic;
+  private final PartitionShare share;
+  private final ImportFence fence;
   private final String deadLetterTopic;
   private final IntFunction<ProducerOptions> optionsOfPartition;
   private final Map<TopicPartition, PartitionImport> imports = new LinkedHashMap<>();
@@ -55,6 +57,8 @@ public final class KafkaImporter {
     this.kafka = kafka;
     this.importOptions = importOptions;
     topic = importOptions.topic();
+    share = importOptions.share();
+    fence = new ImportFence(kafka, importOptions);
     deadLetterTopic = importOptions.deadLetterTopic();
     this.optionsOfPartition = optionsOfPartition;
   }
@@ -71,8 +75,8 @@ public final class KafkaImporter {
     new TopicCreator(kafka, topic).createLargeRecordTopic(deadLetterTopic);
     String importId =
         ImportGroups.selectGroup(kafka, client.getClusterId(), optionsOfPartition.apply(0), topic);
-    // Imports that share the offsets of one group and topic must fence each other.
-    var writer = kafka.createProducer(importId, "import:" + topic.length(), deadLetterTopic);
+    checkShare(importId);
+    var writer = fence.createWriter(importId);
     try (Admin admin = kafka.createAdmin();
         var compaction = new CompactionCheck(kafka, admin, importOptions);
         var reader = kafka.createConsumer(importId)) {
@@ -87,6 +91,33 @@ public final class KafkaImporter {
     } finally {
       imports.values().forEach(PartitionImport::abort);
       writer.close(KafkaClients.CLOSE_TIMEOUT);
+    }
+  }
+
+  /** The seals of one share must not close the windows of a partition whose import starts later. */
+  private void checkShare(String importId) {
+    if (share.equals(PartitionShare.ALL)) {
+      return;
+    }
+    int partitionCount;
+    try (var reader = kafka.createConsumer(importId)) {
+      partitionCount = reader.partitionsFor(topic).size();
+    }
+    if (partitionCount < share.count()) {
+      throw new IllegalArgumentException(
+          "the share %s needs at least %d partitions, but the topic '%s' has %d"
+              .formatted(share, share.count(), topic, partitionCount));
+    }
+    for (int index = 0; index < partitionCount && importOptions.maxLateness() != null; index++) {
+      String name = optionsOfPartition.apply(index).name();
+      ProducerDescription producer =
+          client.getAdminClient().describeProducer(getSource(), name).join();
+      // A name with an external input has been imported, and has expired or been removed since.
+      if (!producer.isMember() && producer.externalInput() == null) {
+        throw new IllegalArgumentException(
+            "to divide the topic '%s', the source '%s' must declare a producer for each of its %d partitions. Windows would otherwise close without the producer '%s'"
+                .formatted(topic, getSource(), partitionCount, name));
+      }
     }
   }
 
@@ -131,12 +162,15 @@ public final class KafkaImporter {
       throws InterruptedException, ExecutionException {
     int partitionCount = reader.partitionsFor(topic).size();
     List<TopicPartition> added =
-        IntStream.range(imports.size(), partitionCount)
+        IntStream.range(0, partitionCount)
+            .filter(share::includesPartition)
+            .skip(imports.size())
             .mapToObj(index -> new TopicPartition(topic, index))
             .toList();
     if (!added.isEmpty()) {
       reader.assign(Stream.concat(imports.keySet().stream(), added.stream()).toList());
       ImportStart starts = new ImportStart(kafka, identity, reader, getSource(), importOptions);
+      fence.checkOwners(starts.getCommittedOffsets());
       Map<TopicPartition, Producer> producers =
           new TreeMap<>(Comparator.comparingInt(TopicPartition::partition));
       groupByMembership(added, starts)
@@ -169,7 +203,7 @@ public final class KafkaImporter {
       }
       // The producers of a deleted topic of this name would hold every window open.
       identity.checkUnchanged();
-      ProducerOptions first = optionsOfPartition.apply(0);
+      ProducerOptions first = optionsOfPartition.apply(share.index());
       client.getAdminClient().removeObsoleteProducers(first.source(), first.name()).join();
     }
   }
@@ -287,7 +321,7 @@ public final class KafkaImporter {
                     target.getPosition(),
                     getSource(),
                     target.getLastSavedSequence(),
-                    target.getJumpTime())));
+                    target.getJumpTime(), share)));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);
