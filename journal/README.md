@@ -18,6 +18,8 @@ the code of their time; the [manual](../README.md) describes the present.
 
 - [Values that were misread without a message](input-values.md)
 - [Telling a retry from another event under the same number](retry-comparison.md)
+- [Backtests over the archive](backtests.md)
+- [Dividing a Kafka topic among imports](kafka-shares.md)
 - [Cursors after a restore](cursor-history.md)
 - [The HTTP gateway and the status page](gateway.md)
 - [Speed of the global order and of file input](interface-speed.md)
@@ -428,3 +430,4 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [`produce` stored the fingerprint of other contents than it sent](bug-produce-changed-file.md)
 - [A repeated `produce` confirmed lines that it had rejected as misspelt](bug-produce-former-misspelling.md)
 - [A reserved producer name got 503 for good](bug-reserved-name-status.md)
+- [A refused S3 create made later requests fail](bug-s3-refused-create.md)

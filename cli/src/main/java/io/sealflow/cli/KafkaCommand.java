@@ -109,7 +109,8 @@ final class KafkaCommand {
               names = "--share",
               defaultValue = "0/1",
               paramLabel = "INDEX/COUNT",
-              description = "Be one of COUNT imports, and read the partitions whose number modulo COUNT is INDEX.")
+              description =
+                  "Be one of COUNT imports, and read the partitions whose number modulo COUNT is INDEX.")
           String share)
       throws IOException, InterruptedException, ExecutionException {
     if (maxLateness != null && sealsNothing) {
@@ -135,7 +136,8 @@ final class KafkaCommand {
                   format,
                   deadLetterTopic != null ? deadLetterTopic : topic + ".dead-letter",
                   maxLateness,
-                  allowsCompaction, PartitionShare.parse(share)),
+                  allowsCompaction,
+                  PartitionShare.parse(share)),
               partition ->
                   ProducerOptions.of(source, producerPrefix + partition).withoutSessionTimeout())
           .run();

@@ -52,9 +52,9 @@ class RunCommandTest {
     CardEvents.Results expected = CardEvents.computeResults(allEvents);
     assertThat(expected.holds()).hasSizeGreaterThan(100);
     assertThat(readSorted("totals"))
-        .isEqualTo(formatRecords(expected.totals(), "total_cents", "event_count"));
+        .isEqualTo(CardEvents.formatRecords(expected.totals(), "total_cents", "event_count"));
     assertThat(readSorted("holds"))
-        .isEqualTo(formatRecords(expected.holds(), "crossing_event_id", "total_cents"));
+        .isEqualTo(CardEvents.formatRecords(expected.holds(), "crossing_event_id", "total_cents"));
   }
 
   @Test
@@ -135,23 +135,6 @@ class RunCommandTest {
 
   private List<String> readSorted(String name) throws IOException {
     return Files.readAllLines(directory.resolve("output").resolve(name + ".jsonl")).stream()
-        .sorted()
-        .toList();
-  }
-
-  private static List<String> formatRecords(
-      List<List<Object>> records, String third, String fourth) {
-    return records.stream()
-        .map(
-            values ->
-                "{\"merchant_id\":%d,\"hour\":\"%s\",\"%s\":%d,\"%s\":%d}"
-                    .formatted(
-                        values.get(0),
-                        Instant.ofEpochMilli((Long) values.get(1)),
-                        third,
-                        values.get(2),
-                        fourth,
-                        values.get(3)))
         .sorted()
         .toList();
   }

@@ -22,7 +22,9 @@ final class ImportFence {
     this.options = options;
   }
 
-  /** Fences the earlier imports of the consumer group {@code groupId} that overlap with this one. */
+  /**
+   * Fences the earlier imports of the consumer group {@code groupId} that overlap with this one.
+   */
   KafkaProducer<byte[], byte[]> createWriter(String groupId)
       throws InterruptedException, ExecutionException {
     try (Admin admin = kafka.createAdmin()) {

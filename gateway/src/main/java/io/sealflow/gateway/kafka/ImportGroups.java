@@ -2,13 +2,13 @@ package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.ProducerOptions;
 import java.util.Collection;
-import java.util.stream.Collectors;
-import org.apache.kafka.common.TopicPartition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 

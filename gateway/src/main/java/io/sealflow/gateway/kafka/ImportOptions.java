@@ -16,4 +16,5 @@ public record ImportOptions(
     ValueFormat format,
     String deadLetterTopic,
     @Nullable Duration maxLateness,
-    boolean allowsCompaction, PartitionShare share) {}
+    boolean allowsCompaction,
+    PartitionShare share) {}

@@ -321,7 +321,8 @@ public final class KafkaImporter {
                     target.getPosition(),
                     getSource(),
                     target.getLastSavedSequence(),
-                    target.getJumpTime(), share)));
+                    target.getJumpTime(),
+                    share)));
     writer.beginTransaction();
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);

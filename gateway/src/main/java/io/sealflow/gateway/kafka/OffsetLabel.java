@@ -17,7 +17,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param jumpTime the unconfirmed jump in event time before the offset, or {@link SealMap#OPEN}
  * @param share that of the import; {@link PartitionShare#ALL} also if such a program has set it
  */
-record OffsetLabel(String topicId, String source, long lastSequence, long jumpTime, PartitionShare share) {
+record OffsetLabel(
+    String topicId, String source, long lastSequence, long jumpTime, PartitionShare share) {
   /** A topic id is 128 bits in Base64, so its last character holds only two bits. */
   private static final Pattern FORMAT =
       Pattern.compile(
@@ -35,7 +36,8 @@ record OffsetLabel(String topicId, String source, long lastSequence, long jumpTi
         label.group("topicId"),
         Objects.requireNonNullElse(label.group("source"), ""),
         sequence == null ? ProducerState.NO_SEQUENCE : Long.parseLong(sequence),
-        jump == null ? SealMap.OPEN : Long.parseLong(jump), share == null ? PartitionShare.ALL : PartitionShare.parse(share));
+        jump == null ? SealMap.OPEN : Long.parseLong(jump),
+        share == null ? PartitionShare.ALL : PartitionShare.parse(share));
   }
 
   /** Returns whether another program or an earlier release has set {@code committed}. */
@@ -53,6 +55,7 @@ record OffsetLabel(String topicId, String source, long lastSequence, long jumpTi
             + source
             + ":"
             + lastSequence
-            + (jumpTime == SealMap.OPEN ? "" : "@" + jumpTime) + share.formatSuffix());
+            + (jumpTime == SealMap.OPEN ? "" : "@" + jumpTime)
+            + share.formatSuffix());
   }
 }

@@ -54,9 +54,17 @@ final class TopicIdentity {
 
   /** Returns {@code position} as it is committed, with an {@link OffsetLabel} as its metadata. */
   OffsetAndMetadata labelOffset(
-      OffsetAndMetadata position, String source, long lastSavedSequence, long jumpTime, PartitionShare share) {
+      OffsetAndMetadata position,
+      String source,
+      long lastSavedSequence,
+      long jumpTime,
+      PartitionShare share) {
     return new OffsetLabel(
-            id.toString(), source, Math.min(lastSavedSequence, position.offset() - 1), jumpTime, share)
+            id.toString(),
+            source,
+            Math.min(lastSavedSequence, position.offset() - 1),
+            jumpTime,
+            share)
         .attachTo(position);
   }
 

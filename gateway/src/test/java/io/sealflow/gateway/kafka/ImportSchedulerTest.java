@@ -139,7 +139,8 @@ class ImportSchedulerTest {
     PartitionImport first = createImport(done, done);
     importEvent(createScheduler(Map.of(LAGGING, first)), 200);
     start =
-        new OffsetLabel(new Uuid(1, 1).toString(), "events", 0, first.getJumpTime(), PartitionShare.ALL)
+        new OffsetLabel(
+                new Uuid(1, 1).toString(), "events", 0, first.getJumpTime(), PartitionShare.ALL)
             .attachTo(first.getPosition());
     ImportScheduler restarted =
         new ImportScheduler(reader, Map.of(LAGGING, createImport(done, done)));

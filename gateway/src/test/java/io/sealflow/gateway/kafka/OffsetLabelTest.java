@@ -14,7 +14,8 @@ class OffsetLabelTest {
       strings = {"", "reset by ui", "host:9092", "a/b:c", "{\"v\":1}", "payments-consumer-0001"})
   void foreignMetadataIsNoLabel(String metadata) {
     OffsetAndMetadata committed = new OffsetAndMetadata(7, metadata);
-    assertThat(OffsetLabel.parse(committed)).isEqualTo(new OffsetLabel("", "", -1, SealMap.OPEN, PartitionShare.ALL));
+    assertThat(OffsetLabel.parse(committed))
+        .isEqualTo(new OffsetLabel("", "", -1, SealMap.OPEN, PartitionShare.ALL));
     assertThat(OffsetLabel.lacksSequence(committed)).isTrue();
   }
 
@@ -23,7 +24,12 @@ class OffsetLabelTest {
   void labelsOfAllReleasesAreRead(long sequence) {
     String topicId = new Uuid(-77, sequence).toString();
     OffsetLabel label =
-        new OffsetLabel(topicId, "cards", sequence, sequence == 0 ? SealMap.OPEN : sequence, sequence < 0 ? PartitionShare.ALL : new PartitionShare(2, 12));
+        new OffsetLabel(
+            topicId,
+            "cards",
+            sequence,
+            sequence == 0 ? SealMap.OPEN : sequence,
+            sequence < 0 ? PartitionShare.ALL : new PartitionShare(2, 12));
     OffsetAndMetadata committed = label.attachTo(new OffsetAndMetadata(7));
     assertThat(OffsetLabel.parse(committed)).isEqualTo(label);
     assertThat(OffsetLabel.lacksSequence(committed)).isFalse();
