@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterUrlCommand.class,
+      ClusterBackupCommand.class,
       ClusterDrainCommand.class,
       ClusterAcceptLossCommand.class,
       ClusterAcceptCursorsCommand.class,

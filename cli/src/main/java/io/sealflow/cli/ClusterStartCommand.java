@@ -3,6 +3,7 @@ package io.sealflow.cli;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.HostNodes;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.node.RestoreRequest;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,12 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--foreground", description = "Stay running, and stop the nodes on exit.")
   private boolean isForeground;
 
+  @Option(
+      names = "--restore",
+      description =
+          "Start on empty data directories, from the latest restore point of the archive.")
+  private boolean restores;
+
   @Override
   public Integer call() throws InterruptedException {
     CommandLine command = Objects.requireNonNull(spec).commandLine();
@@ -72,6 +79,9 @@ final class ClusterStartCommand implements Callable<Integer> {
               Counts.formatCount(cluster.getNodes().size(), "node"), cluster.getClusterFile());
       ClusterUrlCommand.getGatewayUrls(cluster.getNodes())
           .forEach(url -> command.getErr().println("HTTP gateway: " + url));
+      if (restores) {
+        ArchiveReports.awaitRestore(cluster, command.getOut());
+      }
       while (isForeground
           && cluster.getNodes().stream().anyMatch(node -> cluster.isRunning(node.id()))) {
         Thread.sleep(CHECK_INTERVAL);
@@ -86,6 +96,14 @@ final class ClusterStartCommand implements Callable<Integer> {
     Path path = options.getClusterPath();
     boolean isFile = Files.isRegularFile(path) || path.toString().matches(".*\\.ya?ml");
     if (!isFile && Files.notExists(path.resolve(ClusterFile.DEFAULT_NAME))) {
+      if (restores) {
+        throw new CommandException(
+            ExitStatus.USAGE,
+            "--restore needs the cluster file and the credentials of the archived cluster, but "
+                + path
+                + " has no "
+                + ClusterFile.DEFAULT_NAME);
+      }
       command.getErr().println("Creating a cluster in " + path + "...");
       return LocalCluster.start(
           path,
@@ -112,6 +130,9 @@ final class ClusterStartCommand implements Callable<Integer> {
             ExitStatus.USAGE,
             option + " applies to a new cluster, but " + cluster.path() + " exists; edit it");
       }
+    }
+    if (restores) {
+      RestoreRequest.createRequests(cluster, selection.selectNodes(cluster));
     }
     return LocalCluster.start(
         cluster,

@@ -66,12 +66,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--hot-keys needs an administrator's credential");
     }
     ClusterHealth health;
+    String archiveSummary;
     try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
       health = new HealthCheck(client).queryHealth();
+      archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
     }
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
     health.nodes().forEach(node -> printNode(output, node));
     printPipeline(output, health);
+    output.print(archiveSummary);
     LoadRanking ranking = health.loads().selectTop(measure, rankCount);
     ActivityTables.printRanking(
         output, "COMPONENT (with its stage's delay, CPU)", ranking.components());

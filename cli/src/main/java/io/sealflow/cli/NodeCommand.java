@@ -1,7 +1,9 @@
 package io.sealflow.cli;
 
+import io.sealflow.node.HostNodes;
 import io.sealflow.node.NodeJvm;
 import io.sealflow.node.NodeServer;
+import io.sealflow.node.RestoreRequest;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -24,6 +26,12 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--print-java-options", hidden = true)
   private boolean printsJavaOptions;
 
+  @Option(
+      names = "--restore",
+      description =
+          "Start on an empty data directory, from the latest restore point of the archive.")
+  private boolean restores;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeServer.configureLogging();
@@ -31,6 +39,9 @@ final class NodeCommand implements Callable<Integer> {
     if (printsJavaOptions) {
       NodeJvm.createServiceOptions(file, nodeName).forEach(System.out::println);
     } else {
+      if (restores) {
+        RestoreRequest.createRequests(file, HostNodes.getProcessNodes(file, nodeName));
+      }
       NodeServer.run(file, nodeName);
     }
     return ExitStatus.SUCCESS;

@@ -16,6 +16,7 @@ import io.sealflow.protocol.control.AdminRequests.SetDraining;
 import io.sealflow.protocol.control.AdminRequests.SetMembership;
 import io.sealflow.protocol.control.AdminRequests.SkipRecord;
 import io.sealflow.protocol.control.AdminRequests.UploadChunk;
+import io.sealflow.protocol.control.ArchiveRequests;
 import io.sealflow.protocol.control.BlockedLogs;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
@@ -371,6 +372,16 @@ public final class AdminClient {
   /** Lets the cursors of release 0.1.0 continue. One from before a restore would skip records. */
   public CompletableFuture<Done> acceptReleasedCursors() {
     return sendCall(new AcceptReleasedCursors());
+  }
+
+  /** Completes once a restore point covers everything that was acknowledged or committed before. */
+  public CompletableFuture<ArchiveRequests.PointSummary> createRestorePoint(Duration timeout) {
+    return sendCall(new ArchiveRequests.CreateRestorePoint(), timeout);
+  }
+
+  /** Returns the latest restore point, and the progress of a restore. */
+  public CompletableFuture<ArchiveRequests.ArchiveStatus> getArchiveStatus(Duration timeout) {
+    return sendCall(new ArchiveRequests.GetArchiveStatus(), timeout);
   }
 
   /** Returns when the deletion of the subscription {@code name} was last requested. */

@@ -1,5 +1,7 @@
 package io.sealflow.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** The failure of a sink consumer, or of a lookup. */
 public final class ConsumerException extends RuntimeException {
   /** The cause. */
@@ -20,10 +22,24 @@ public final class ConsumerException extends RuntimeException {
   }
 
   private final Code code;
+  private final transient @Nullable Cursor restoredCursor;
 
   public ConsumerException(Code code, String message) {
+    this(code, message, null);
+  }
+
+  ConsumerException(Code code, String message, @Nullable Cursor restoredCursor) {
     super(code + ": " + message);
     this.code = code;
+    this.restoredCursor = restoredCursor;
+  }
+
+  /**
+   * If the cursor is beyond the point from which the cluster was restored, returns the latest valid
+   * one that skips no record. Records after it may repeat. Otherwise returns null.
+   */
+  public @Nullable Cursor getRestoredCursor() {
+    return restoredCursor;
   }
 
   public Code getCode() {

@@ -135,7 +135,7 @@ public interface Producer extends AutoCloseable {
   /**
    * As {@link #flush}, and then commits the automatic seal that those calls allow, which otherwise
    * follows within 100 ms. A jump in the last event times counts at once, so call this at the end
-   * of the input.
+   * of the input. After a restore of the cluster, it also says that all lost events were resent.
    */
   CompletableFuture<Void> flushAutoSeal();
 

@@ -41,6 +41,7 @@ final class ProducerSession {
   private final EntryAssembler assembler;
   private final RetryResolver retries;
   private final SealAdmission admission;
+  private final ResendProgress resend;
   private final ConfirmedEventTime eventTimes;
   private final ReplayMemory replayMemory;
   private final CallbackExecutor callbacks;
@@ -86,6 +87,7 @@ final class ProducerSession {
     admission = new SealAdmission(loop, writer, options.timeout());
     ProducerState state = writer.getCommittedState();
     committedState = state;
+    resend = new ResendProgress(writer, options);
     eventTimes = new ConfirmedEventTime(options.allowedLateness(), state.marks().getMinTime(), 1);
     sentSource = source.omitAssignedField();
     assigner =
@@ -180,6 +182,7 @@ final class ProducerSession {
   }
 
   void handleCommit() {
+    resend.handleCommit();
     updateBackpressure();
     completeRequests();
     if (isWaitingForCommit) {
@@ -219,6 +222,7 @@ final class ProducerSession {
         assembler.recordAcknowledgement(events.getSequence(events.batch.rowCount() - 1));
       }
       lastOutcomeNanos = loop.getMonotonicNanos();
+      resend.handleOutcome(request);
       callbacks.execute(request::complete);
     }
   }
@@ -360,6 +364,7 @@ final class ProducerSession {
           && seal.isTimed()) {
         events.eventTimes = events.batch.getColumn(seal.timeField());
       }
+      resend.handleRequest(request, seal, loop.getWallClockMillis());
       waitingRequests.add(request);
     }
   }
@@ -470,6 +475,7 @@ final class ProducerSession {
   /** Returns the automatic seal of an input that has no further events. */
   long computeFinalSealTime() {
     eventTimes.endAllVotes();
+    resend.finishResend();
     return getAutomaticSealTime();
   }
 
@@ -480,7 +486,10 @@ final class ProducerSession {
     return switch (options.autoSeal()) {
       case NONE -> SealMap.OPEN;
       case WALL_CLOCK ->
-          SealMap.subtractLateness(loop.getWallClockMillis(), options.allowedLateness().toMillis());
+          resend.isResending()
+              ? SealMap.OPEN
+              : SealMap.subtractLateness(
+                  loop.getWallClockMillis(), options.allowedLateness().toMillis());
       case EVENT_TIME -> eventTimes.computeSealTime(loop.getWallClockMillis());
     };
   }

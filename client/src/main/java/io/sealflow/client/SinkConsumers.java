@@ -9,6 +9,7 @@ import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
@@ -279,6 +280,14 @@ public final class SinkConsumers {
       return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
     }
     HistoryPosition history = cursor.getHistory();
+    ArchiveRestore restore =
+        history.equals(HistoryPosition.UNKNOWN)
+            ? null
+            : ArchiveRestore.findFirstAfter(metadata, history.timeline());
+    if (restore != null) {
+      return compareSuffixes(
+          options, RestoredCursors.requireRestored(metadata, restore, logs, cursor));
+    }
     boolean isKnown =
         history.equals(HistoryPosition.UNKNOWN)
             ? isCommitted
@@ -317,6 +326,11 @@ public final class SinkConsumers {
     if (cursor.getHistory().timeline().number() >= latest.timeline().number()) {
       return CompletableFuture.completedFuture(cursor);
     }
+    return compareSuffixes(options, cursor);
+  }
+
+  private CompletableFuture<Cursor> compareSuffixes(ConsumerOptions options, Cursor cursor) {
+    HistoryPosition latest = HistoryPosition.getLatest(metadata);
     SinkLogs logs = resolveSink(options).getLogsOf(cursor);
     SuffixCheck check = new SuffixCheck(feeds, metadata, logs, cursor);
     return waitUntil(

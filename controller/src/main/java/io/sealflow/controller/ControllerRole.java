@@ -4,6 +4,8 @@ import io.sealflow.controller.activity.ActivityService;
 import io.sealflow.controller.activity.DeadLetterService;
 import io.sealflow.controller.agent.NodeAgent;
 import io.sealflow.controller.agent.NodeMessages;
+import io.sealflow.controller.archive.ArchiveService;
+import io.sealflow.controller.archive.RestoreCoordinator;
 import io.sealflow.controller.cluster.ControllerSetService;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.cluster.NodeRegistry;
@@ -25,6 +27,7 @@ import io.sealflow.controller.replacement.VersionActivator;
 import io.sealflow.controller.replacement.VersionRetirer;
 import io.sealflow.controller.seal.ProducerMembership;
 import io.sealflow.controller.seal.ProducerService;
+import io.sealflow.controller.seal.ResendTracker;
 import io.sealflow.controller.seal.SealExplainer;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.seal.SessionMonitor;
@@ -36,10 +39,12 @@ import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.StorageAlarmService;
 import io.sealflow.controller.shard.SubscriptionService;
+import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.controller.shard.Truncator;
 import io.sealflow.controller.store.MetadataStateMachine;
 import io.sealflow.logclient.control.ForwardedPeer;
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.ControllersUpdate;
 import io.sealflow.protocol.control.CallMessages.GetControllers;
@@ -79,6 +84,8 @@ public final class ControllerRole implements AutoCloseable {
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final LeaderNetwork leaderNetwork;
   private @Nullable LeaderTerm term;
+  private @Nullable ArchiveConfiguration archive;
+  private boolean isRestoring;
   private @Nullable Supplier<Feeds> feeds;
   private @Nullable ReleasedRecordEnds releasedEnds;
 
@@ -123,6 +130,11 @@ public final class ControllerRole implements AutoCloseable {
     declaredNodes = source;
   }
 
+  /** Gives later terms of leadership an archive, or none. */
+  public void setArchive(@Nullable ArchiveConfiguration configuration) {
+    archive = configuration;
+  }
+
   /** Lets later terms of leadership read logs through the feeds of {@code source}. */
   public void setFeeds(Supplier<Feeds> source) {
     feeds = source;
@@ -158,7 +170,10 @@ public final class ControllerRole implements AutoCloseable {
 
   private void handleCall(Peer peer, Call call) {
     if (term != null) {
-      term.handleCall(peer, call);
+      // The caller repeats a call that arrives during a restore.
+      if (!isRestoring) {
+        term.handleCall(peer, call);
+      }
       return;
     }
     int leaderId = consensus.getLeaderId();
@@ -184,6 +199,7 @@ public final class ControllerRole implements AutoCloseable {
     Deployer deployer = new Deployer(leader, declaredNodes.get());
     new StepCommitter(leader, progress, membership);
     new SessionMonitor(leader, progress, membership);
+    new ResendTracker(leader, progress);
     new SealExplainer(leader, progress);
     new ProducerService(leader, progress);
 
@@ -197,7 +213,8 @@ public final class ControllerRole implements AutoCloseable {
     RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership);
     new VersionRetirer(leader, shardReports);
     releasedEnds = new ReleasedRecordEnds(leader.getMetadata(), feeds);
-    new Truncator(leader, shardReports, progress, releasedEnds);
+    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);
+    new Truncator(leader, shardReports, progress, releasedEnds, hold);
     new SubscriptionService(leader);
     new RevocationService(leader);
     new StorageAlarmService(leader);
@@ -280,6 +297,17 @@ public final class ControllerRole implements AutoCloseable {
       LeaderTerm newTerm =
           new LeaderTerm(context.loop(), leaderNetwork, consensus, stateMachine.getMetadata());
       term = newTerm;
+      if (archive != null && RestoreCoordinator.isRestoreDue(stateMachine.getMetadata(), archive)) {
+        isRestoring = true;
+        new RestoreCoordinator(
+            newTerm, archive, declaredNodes.get(), () -> startServing(newTerm, termNumber));
+      } else {
+        startServing(newTerm, termNumber);
+      }
+    }
+
+    private void startServing(LeaderTerm newTerm, long termNumber) {
+      isRestoring = false;
       publishChange(null);
       newTerm.addMetadataListener(change -> publishChange(change.delta()));
       agent.startLeading(termNumber, startServices(newTerm));
@@ -290,9 +318,11 @@ public final class ControllerRole implements AutoCloseable {
       if (term != null) {
         LOGGER.info("No longer leading the controllers");
         term.endTerm();
-        Objects.requireNonNull(releasedEnds).cancelScans();
         term = null;
-        agent.stopLeading();
+        if (!isRestoring) {
+          Objects.requireNonNull(releasedEnds).cancelScans();
+          agent.stopLeading();
+        }
       }
     }
   }

@@ -10,8 +10,11 @@ import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.FeedClient;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriters;
+import io.sealflow.node.archive.ArchiveAgent;
+import io.sealflow.node.archive.StorageRoles;
 import io.sealflow.node.pipeline.ActivePipeline;
 import io.sealflow.node.pipeline.BarrierReporter;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeContext;
@@ -55,8 +58,9 @@ public final class NodeAssembly {
       JournalSettings journalSettings,
       WorkerSettings workerSettings,
       int peersPerTick,
-      UpgradePlanner upgradePlanner) {
-    /** Creates a configuration that upgrades no deployment. */
+      UpgradePlanner upgradePlanner,
+      @Nullable ArchiveConfiguration archive) {
+    /** Creates a configuration that upgrades no deployment, and has no archive. */
     public Configuration(
         List<NodeSpec> nodes,
         Function<NodeContext, Consensus> consensusFactory,
@@ -73,7 +77,21 @@ public final class NodeAssembly {
           journalSettings,
           workerSettings,
           peersPerTick,
-          UpgradePlanner.NONE);
+          UpgradePlanner.NONE,
+          null);
+    }
+
+    public Configuration withArchive(@Nullable ArchiveConfiguration newArchive) {
+      return new Configuration(
+          nodes,
+          consensusFactory,
+          compiler,
+          backgroundExecutor,
+          journalSettings,
+          workerSettings,
+          peersPerTick,
+          upgradePlanner,
+          newArchive);
     }
   }
 
@@ -121,6 +139,7 @@ public final class NodeAssembly {
               configuration.nodes(),
               configuration.upgradePlanner());
       controller.setFeeds(this::getFeeds);
+      controller.setArchive(configuration.archive());
     }
   }
 
@@ -184,6 +203,12 @@ public final class NodeAssembly {
       worker = startFeedReaders();
     }
     if (journal != null) {
+      new ArchiveAgent(
+          context,
+          getMetadata(),
+          agent.getControllerClient(),
+          new StorageRoles(journal, ingest, worker),
+          configuration.archive());
       FeedServer server =
           new FeedServer(
               context,

@@ -1,5 +1,7 @@
 package io.sealflow.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.ratis.RatisConsensus;
 import io.sealflow.controller.replacement.UpgradePlanner;
@@ -13,6 +15,7 @@ import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.node.pipeline.ReplacementWarmUp;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
@@ -23,6 +26,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.storage.feed.FeedServer;
@@ -183,7 +187,8 @@ public final class NodeServer {
             FeedServer.DEFAULT_PEERS_PER_TICK,
             settings.upgradesRules()
                 ? new CurrentRulesPlanner(backgroundThreads)
-                : UpgradePlanner.NONE);
+                : UpgradePlanner.NONE,
+            openArchive());
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     startHttpServer(credential, guard);
 
@@ -196,6 +201,15 @@ public final class NodeServer {
           pollReadiness(loop);
           loop.scheduleRepeating(HEAP_CHECK_PERIOD, heapMonitor::checkUsage);
         });
+  }
+
+  private @Nullable ArchiveConfiguration openArchive() {
+    ArchiveSettings archive = settings.archive();
+    return archive == null
+        ? null
+        : archive.openArchive(
+            Runtime.getRuntime().maxMemory() / processNodeCount,
+            RestoreRequest.exists(directory.getPath()));
   }
 
   private void startHttpServer(Credential credential, CredentialGuard guard) throws IOException {
@@ -227,6 +241,11 @@ public final class NodeServer {
   }
 
   private void handleMetadataChange(MetadataChange change, NettyNetwork network) {
+    if (change.affects(RecordKey.Kind.ARCHIVE_RESTORE)
+        || change.affects(RecordKey.Kind.PENDING_DOWNLOADS)
+        || change.affects(RecordKey.Kind.CLUSTER_IDENTITY)) {
+      RestoreRequest.deleteIfFinished(directory.getPath(), requireNonNull(assembly).getMetadata());
+    }
     for (NodeRecord record : change.getUpdated(NodeRecord.class)) {
       network.addNode(record.spec());
     }

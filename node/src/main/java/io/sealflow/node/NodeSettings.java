@@ -28,7 +28,8 @@ record NodeSettings(
     long diskBudgetBytes,
     Duration callbackTimeout,
     boolean upgradesRules,
-    List<String> javaOptions) {
+    List<String> javaOptions,
+    @Nullable ArchiveSettings archive) {
   private static final String DATA_DIRECTORY = "data_directory";
   private static final String MEMORY = "memory";
   private static final String DISK_BUDGET = "disk_budget";
@@ -43,6 +44,9 @@ record NodeSettings(
           CALLBACK_TIMEOUT,
           RULE_UPGRADE,
           JAVA_OPTIONS,
+          ArchiveSettings.URL,
+          ArchiveSettings.ENDPOINT,
+          ArchiveSettings.REGION,
           ClusterFile.ENCRYPT_LOOPBACK,
           ClusterFile.LISTEN_HOST);
   private static final Pattern SIZE = Pattern.compile("(\\d{1,6}) ?([MGT])iB");
@@ -71,7 +75,8 @@ record NodeSettings(
         Pattern.compile("\\s+")
             .splitAsStream(values.getOrDefault(JAVA_OPTIONS, ""))
             .filter(option -> !option.isEmpty())
-            .toList());
+            .toList(),
+        ArchiveSettings.parse(values));
   }
 
   DataDirectory getDataDirectory(NodeSpec node) {

@@ -5,6 +5,7 @@ import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.controller.replacement.UpgradePlanner;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CurrentRulesPlanner;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Assembled nodes in a simulation. */
 final class AssembledCluster {
@@ -35,6 +37,7 @@ final class AssembledCluster {
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
   private boolean upgradesRules = true;
+  private @Nullable ArchiveConfiguration archive;
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
     this(simulation, nodes, WorkerSettings.DEFAULT);
@@ -80,7 +83,8 @@ final class AssembledCluster {
                           FeedServer.DEFAULT_PEERS_PER_TICK,
                           upgradesRules
                               ? new CurrentRulesPlanner(context.loop())
-                              : UpgradePlanner.NONE))));
+                              : UpgradePlanner.NONE,
+                          archive))));
     }
   }
 
@@ -125,6 +129,19 @@ final class AssembledCluster {
       }
       savedNodes.forEach(SimulatedNode::restart);
     };
+  }
+
+  /** Takes effect at the next start of each node. */
+  void setArchive(@Nullable ArchiveConfiguration configuration) {
+    archive = configuration;
+  }
+
+  /** Erases every disk, and starts every node again. */
+  void restartOnEmptyDisks() {
+    consensus = new InMemoryConsensusGroup(3);
+    assemblies.clear();
+    simulation.getNodes().forEach(node -> node.getDisk().wipe());
+    simulation.getNodes().forEach(SimulatedNode::restart);
   }
 
   /** Cuts one controller off from the consensus group. */

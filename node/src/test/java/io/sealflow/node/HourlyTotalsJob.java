@@ -66,13 +66,14 @@ final class HourlyTotalsJob {
       sinks: [totals, holds]
       """;
 
-  private final SealflowClient client;
+  private SealflowClient client;
   private final Waiter waiter;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Producer> producers = new ArrayList<>();
   private final Map<Group, Long> expectedTotals = new HashMap<>();
   private final Map<Group, Long> expectedHolds = new HashMap<>();
   private long nextHour;
+  private final List<List<Batch>> sentBatches = new ArrayList<>();
 
   HourlyTotalsJob(SealflowClient client, Waiter waiter) {
     this.client = client;
@@ -86,7 +87,32 @@ final class HourlyTotalsJob {
     waitFor(client.getAdminClient().deploy(bundle, topology));
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       producers.add(waitFor(client.openProducer(ProducerOptions.of("events", "" + index))));
+      sentBatches.add(new ArrayList<>());
     }
+  }
+
+  void setClient(SealflowClient newClient) {
+    client = newClient;
+  }
+
+  /** Opens every producer again, and returns the number of events that it has to resend. */
+  long resendLostEvents() {
+    long resentCount = 0;
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "" + index)));
+      producers.set(index, producer);
+      List<Batch> batches = sentBatches.get(index);
+      for (int number = Math.toIntExact((producer.getLastSavedSequence() + 1) / BATCH_ROW_COUNT);
+          number < batches.size();
+          number++) {
+        resentCount += batches.get(number).rowCount();
+        assertThat(
+                waitFor(producer.sendBatch((long) number * BATCH_ROW_COUNT, batches.get(number)))
+                    .refusals())
+            .isEmpty();
+      }
+    }
+    return resentCount;
   }
 
   void produceHour() {
@@ -111,12 +137,14 @@ final class HourlyTotalsJob {
           expectedHolds.putIfAbsent(group, total);
         }
       }
-      producer.sendBatch(
+      Batch batch =
           Batch.of(
               BATCH_ROW_COUNT,
               Column.of(FieldType.TIMESTAMP, values[0]),
               Column.of(FieldType.INT64, values[1]),
-              Column.of(FieldType.INT64, values[2])));
+              Column.of(FieldType.INT64, values[2]));
+      sentBatches.get(producers.indexOf(producer)).add(batch);
+      producer.sendBatch(batch);
     }
   }
 

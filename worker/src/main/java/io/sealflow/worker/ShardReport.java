@@ -68,6 +68,14 @@ final class ShardReport {
     committedOffsets = new long[context.getStage().outputs().size()];
   }
 
+  ShardContext getContext() {
+    return context;
+  }
+
+  CheckpointStore getStore() {
+    return store;
+  }
+
   void onTick() {
     isOutOfStateMemory =
         states.get() instanceof Running shard && shard.replica().isOutOfStateMemory();

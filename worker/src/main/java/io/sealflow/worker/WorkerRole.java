@@ -2,6 +2,11 @@ package io.sealflow.worker;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.archive.Archive;
+import io.sealflow.protocol.archive.ArchiveException;
+import io.sealflow.protocol.archive.ArchiveMessages;
+import io.sealflow.protocol.archive.ArchivedCheckpoint;
+import io.sealflow.protocol.archive.UploadContext;
 import io.sealflow.protocol.control.ActivityRequests.ComponentState;
 import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ReshardingMessages.ReshardingReport;
@@ -13,6 +18,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
@@ -20,19 +26,24 @@ import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
+import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
+import io.sealflow.worker.checkpoint.CheckpointRestore;
+import io.sealflow.worker.checkpoint.CheckpointUpload;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -174,6 +185,26 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
         shards.getCopiedParents());
   }
 
+  /** Copies the checkpoint of a replica on this node to the archive. */
+  public CompletableFuture<ArchivedCheckpoint> uploadCheckpoint(
+      UploadContext upload, ArchiveMessages.CheckpointTask task) {
+    ShardId id = new ShardId(task.stage(), task.shard());
+    ShardReport report =
+        getReports()
+            .filter(each -> each.getContext().id().equals(id))
+            .findFirst()
+            .orElseThrow(() -> new ArchiveException("it does not run " + id.getDirectoryName()));
+    return CheckpointUpload.uploadCheckpoint(
+        upload, report.getContext(), report.getStore(), task.archivedFiles());
+  }
+
+  /** Writes an archived checkpoint to the disk, while this role awaits its download. */
+  public CompletableFuture<Void> downloadCheckpoint(
+      Archive archive, ArchivedCheckpoint checkpoint, int partCount) {
+    return CheckpointRestore.downloadCheckpoint(
+        node.loop(), archive, checkpoint, shardsDirectory, partCount);
+  }
+
   private void onMetadataChange(MetadataChange change) {
     boolean hasVersionChanged =
         change.affects(RecordKey.Kind.PIPELINE_VERSION)
@@ -252,7 +283,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   private void updateShards() {
     CompiledPipeline pipeline = hasPlacementChanged ? pipelineSupplier.get() : null;
-    if (pipeline != null) {
+    if (pipeline != null
+        && !PendingDownloads.isPending(metadata, node.node().id(), NodeRole.WORKER)) {
       hasPlacementChanged = false;
       shards.applyPlacements(pipeline);
     }

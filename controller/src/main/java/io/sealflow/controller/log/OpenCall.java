@@ -14,6 +14,7 @@ import io.sealflow.protocol.log.WrittenLog.Status;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.LogAccess;
+import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealLimits;
@@ -58,9 +59,13 @@ record OpenCall(
           roll != null
               || (log.baseState().marks().covers(closure.region())
                   && metadata.getMarkArchive(log.id()).isEmpty());
+      PendingResend resend = PendingResend.find(metadata, log.id());
       call.reply(
           new OpenedSegment(
-              open, getStartState(log, metadata), isComplete ? 0 : metadata.getVersion()));
+              open,
+              getStartState(log, metadata),
+              isComplete ? 0 : metadata.getVersion(),
+              resend == null ? 0 : resend.restoreMillis()));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {
@@ -157,7 +162,10 @@ record OpenCall(
     }
     if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
       return new ControlException(
-          ControlException.Code.CONFLICT, "a successor has opened log " + log.id());
+          ControlException.Code.CONFLICT,
+          PendingResend.find(metadata, log.id()) == null
+              ? "a successor has opened log " + log.id()
+              : "the cluster has been restored from its archive, or a successor has opened the log; open the producer again, and resend what follows its last saved sequence number");
     }
     return null;
   }

@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.topology.ProducerGroup;
@@ -133,6 +134,7 @@ public final class SessionMonitor {
       if (isPaused
           || !isSilent.test(member)
           || member.isFinished()
+          || PendingResend.find(metadata, member.record) != null
           || membership.getLogCloser().isWriterWaiting(member.record.getLog())
           || !source.getGroups().canExpire(member.record)
           || unstartedImports.contains(member.record.name())) {

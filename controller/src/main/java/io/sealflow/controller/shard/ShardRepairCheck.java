@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tells from a worker's own statuses whether its replicas could stand in for a lost peer. */
 public final class ShardRepairCheck {
@@ -31,23 +32,26 @@ public final class ShardRepairCheck {
 
   /** Returns whether all input after the checkpoint of {@code status} is retained. */
   static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
-    PipelineVersion version = metadata.getVersions().getVersionOfStage(status.stage());
+
     if (metadata.getShardState(status.stage(), status.shard()) != PipelineVersion.State.ACTIVE) {
       // The replica only stores its output logs. Reports to the leader omit hasPendingWork.
       return !status.hasPendingWork() && status.rebuildProgress() == 0;
     }
-    boolean isChild =
-        !metadata.getVersions().getShards(status.stage()).getParents(status.shard()).isEmpty();
-    if (status.checkpoint() == null && (version.number() > 1 || isChild)) {
+    return canResume(metadata, status.stage(), status.shard(), status.checkpoint());
+  }
+
+  /** Returns whether an active shard can start from {@code checkpoint}, or without one. */
+  public static boolean canResume(
+      ClusterMetadata metadata, int stage, int shard, ShardStatus.@Nullable Checkpoint checkpoint) {
+    PipelineVersion version = metadata.getVersions().getVersionOfStage(stage);
+    boolean isChild = !metadata.getVersions().getShards(stage).getParents(shard).isEmpty();
+    if (checkpoint == null && (version.number() > 1 || isChild)) {
       return false;
     }
     ShardInputs inputs =
         new ShardInputs(
-            requireNonNull(metadata.getTopology()),
-            metadata.createLogLocator(null),
-            status.stage(),
-            status.shard());
+            requireNonNull(metadata.getTopology()), metadata.createLogLocator(null), stage, shard);
     return ShardInputs.isUsable(
-        inputs.getCheckpointVector(status.checkpoint()), inputs.getTruncationVector(metadata));
+        inputs.getCheckpointVector(checkpoint), inputs.getTruncationVector(metadata));
   }
 }

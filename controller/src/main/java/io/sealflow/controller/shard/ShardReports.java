@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -118,6 +119,23 @@ public final class ShardReports {
     return metadata.getShardPlacements().stream()
         .flatMap(placement -> getReports(placement).stream())
         .map(Report::status);
+  }
+
+  /** Returns by node the checkpoints from which the live replicas of a shard could resume. */
+  public Map<Integer, ShardStatus.Checkpoint> getUsableCheckpoints(ShardPlacement placement) {
+    Map<Integer, ShardStatus.Checkpoint> checkpoints = new TreeMap<>();
+    for (Report report : getReports(placement)) {
+      ShardStatus.Checkpoint checkpoint = report.status().checkpoint();
+      if (checkpoint != null && ShardRepairCheck.canResume(metadata, report.status())) {
+        checkpoints.put(report.nodeId(), checkpoint);
+      }
+    }
+    return checkpoints;
+  }
+
+  public boolean hasAlarm(int stage, int shard, int nodeId) {
+    Report report = reports.get(new ReplicaId(stage, shard, nodeId));
+    return report != null && report.status().alarm() != null;
   }
 
   /** Returns how many live replicas of a shard hold a checkpoint. */

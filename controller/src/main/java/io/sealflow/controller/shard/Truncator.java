@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -48,6 +50,7 @@ public final class Truncator {
   private final SealProgress progress;
   private final SinkRetention retention;
   private final ReleasedRecordEnds releasedEnds;
+  private final Supplier<TruncationHold> hold;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
   private long excessOffsetCount;
   private boolean isCommitting;
@@ -56,7 +59,9 @@ public final class Truncator {
       LeaderContext context,
       ShardReports reports,
       SealProgress progress,
-      ReleasedRecordEnds releasedEnds) {
+      ReleasedRecordEnds releasedEnds,
+      Supplier<TruncationHold> hold) {
+    this.hold = hold;
     this.releasedEnds = releasedEnds;
     this.context = context;
     this.reports = reports;
@@ -77,7 +82,7 @@ public final class Truncator {
 
   private void onTick() {
     excessOffsetCount = Math.max(0, excessOffsetCount - OFFSETS_PER_PERIOD);
-    if (excessOffsetCount == 0) {
+    if (excessOffsetCount == 0 && !hold.get().isPaused()) {
       advanceOffsets();
     }
   }
@@ -165,6 +170,10 @@ public final class Truncator {
                 .computeIfAbsent(placement.getKey(), _ -> new ShardTruncation(context, reports))
                 .updateAllowedVector(placement, inputs);
     inputs.lowerLimits(allowed, limits);
+    for (ShardStatus.Checkpoint held :
+        hold.get().getCheckpoints(placement.stage(), placement.shard())) {
+      inputs.lowerLimits(inputs.getCheckpointVector(held), limits);
+    }
     excessOffsetCount += allowed.length;
   }
 
@@ -227,7 +236,9 @@ public final class Truncator {
       offsets[index] =
           Math.max(
               previous.getOffset(index),
-              Math.min(limits.getOffset(log, committedEnd), getBarrierLimit(log)));
+              Math.min(
+                  limits.getOffset(log, committedEnd),
+                  Math.min(getBarrierLimit(log), hold.get().getOffsetLimit(log))));
       if (group.kind() == LogGroup.Kind.OUTPUT) {
         recordEnds.addPrefix(log, previous.getOffset(index), previous.getRecordEnd(index));
         offsets[index] =

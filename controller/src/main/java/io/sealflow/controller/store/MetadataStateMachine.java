@@ -46,6 +46,7 @@ public final class MetadataStateMachine {
     boolean isApplicable = command.isApplicable(metadata);
     if (isApplicable) {
       metadata.applyDelta(metadata.getVersion() + 1, command.delta());
+      RestoreChunks.installIfComplete(metadata, command.delta());
     }
     return new Outcome(command.commandId(), isApplicable);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.call.ControlRequest;
+import io.sealflow.protocol.control.ArchiveRequests;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
@@ -55,6 +56,7 @@ public final class QuorumWriter implements LogWriter {
   private final long writerId;
   private Phase phase = Phase.OPENING;
   private @Nullable LogDescription description;
+  private long restoreMillis;
   private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL, null);
   private @Nullable UnclosedMarkTracker marks;
 
@@ -116,6 +118,20 @@ public final class QuorumWriter implements LogWriter {
   /** Returns the token of a producer's session, once the writer is open. */
   public SessionToken getSessionToken() {
     return requireNonNull(requireNonNull(description).token());
+  }
+
+  /** Returns 0, or the time of a restore whose losses were not resent before the opening. */
+  public long getRestoreMillis() {
+    return restoreMillis;
+  }
+
+  /** Tells the controllers that those losses have been resent. */
+  public void confirmResend() {
+    writers.controller.call(
+        new ArchiveRequests.ConfirmResend(getLog(), writerId),
+        ControllerClient.NO_TIMEOUT,
+        done -> {},
+        failure -> {});
   }
 
   public long getWriterId() {
@@ -301,6 +317,7 @@ public final class QuorumWriter implements LogWriter {
             opened.segment().startOffset(),
             opened.startState(),
             source == null ? null : source.seal());
+    restoreMillis = opened.restoreMillis();
     writers.addWriter(this);
     enterSegment(opened.segment());
     // The heartbeat names the connection, on which a large first append may take long.

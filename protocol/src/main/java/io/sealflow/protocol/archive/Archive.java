@@ -8,30 +8,43 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.SnapshotParts;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 
 /**
  * Reads and writes the objects of an archive, whose names {@link ArchiveKeys} defines. A future
  * fails with an {@link ObjectStoreException} or an {@link ArchiveException} that names the object.
  *
- * <pre>object: version(1) payload checksum(4), which also covers the key</pre>
+ * <pre>object: version(1) feature level(1) payload checksum(4), which also covers the key</pre>
  */
 public final class Archive {
   public static final int FORMAT_VERSION = 1;
 
-  /** The {@link io.sealflow.protocol.wire.SinceRevision revision} of the records of version 1. */
-  public static final int REVISION = 4;
+  private static final int HEADER_BYTES = 2;
 
   private final ObjectStore store;
 
+  private final IntSupplier featureLevel;
+
   public Archive(ObjectStore store) {
+    this(store, () -> WireWriter.BASE_REVISION);
+  }
+
+  /** Writes records at the present value of {@code featureLevel}. */
+  public Archive(ObjectStore store, IntSupplier featureLevel) {
     this.store = store;
+    this.featureLevel = featureLevel;
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel.getAsInt();
   }
 
   public ObjectStore getStore() {
@@ -108,6 +121,7 @@ public final class Archive {
   public static WireWriter beginObject(WireWriter buffer) {
     buffer.reset();
     buffer.writeByte(FORMAT_VERSION);
+    buffer.writeByte(buffer.getRevision());
     return buffer;
   }
 
@@ -120,12 +134,24 @@ public final class Archive {
   public static byte[] encodeSnapshot(MetadataSnapshot snapshot) {
     SnapshotParts parts = new SnapshotParts(snapshot);
     WireWriter output = new WireWriter();
+    output.writeByte(parts.getFeatureLevel());
     SnapshotParts.Part part;
     do {
       part = parts.encodePart(output.size());
       output.writeRaw(part.bytes(), 0, part.bytes().length);
     } while (!part.isLast());
     return output.toByteArray();
+  }
+
+  /** Decodes a result of {@link #encodeSnapshot}. */
+  public static MetadataSnapshot decodeSnapshot(byte[] contents) {
+    WireReader reader = new WireReader(contents);
+    reader.setRevision(requireKnownLevel(reader.readByte()));
+    List<MetadataSnapshot> parts = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      parts.add(RecordCodec.of(MetadataSnapshot.class).decode(reader));
+    }
+    return SnapshotParts.joinParts(parts);
   }
 
   /** Writes {@code contents}, one part at a time. */
@@ -146,32 +172,27 @@ public final class Archive {
   }
 
   private CompletableFuture<MetadataSnapshot> readSnapshot(Blob blob) {
+    byte[] bytes = new byte[Math.toIntExact(blob.sizeBytes())];
     CompletableFuture<ByteBuffer> contents =
-        CompletableFuture.completedFuture(ByteBuffer.allocate(Math.toIntExact(blob.sizeBytes())));
+        CompletableFuture.completedFuture(ByteBuffer.wrap(bytes));
     for (int next = 0; next < blob.getPartCount(); next++) {
       int index = next;
       contents = contents.thenCompose(buffer -> readPart(blob, index).thenApply(buffer::put));
     }
-    return contents.thenApply(
-        buffer -> {
-          WireReader reader = createReader(buffer.flip());
-          List<MetadataSnapshot> parts = new ArrayList<>();
-          while (reader.hasRemaining()) {
-            parts.add(RecordCodec.of(MetadataSnapshot.class).decode(reader));
-          }
-          return SnapshotParts.joinParts(parts);
-        });
+    return contents.thenApply(buffer -> decodeSnapshot(bytes));
   }
 
   private CompletableFuture<WireReader> readPayload(String key) {
-    return store.get(key).thenApply(object -> createReader(verifyObject(key, object)));
+    return store
+        .get(key)
+        .thenApply(object -> createReader(verifyObject(key, object), object.slice().get(1)));
   }
 
-  private static WireReader createReader(ByteBuffer payload) {
+  private static WireReader createReader(ByteBuffer payload, int level) {
     WireReader reader =
         new WireReader(
             payload.array(), payload.arrayOffset() + payload.position(), payload.remaining());
-    reader.setRevision(REVISION);
+    reader.setRevision(level);
     return reader;
   }
 
@@ -179,7 +200,8 @@ public final class Archive {
   private ByteBuffer verifyObject(String key, ByteBuffer object) {
     int length = object.remaining() - Integer.BYTES;
     ByteBuffer bytes = object.slice();
-    if (length < 1 || bytes.getInt(length) != computeChecksum(key, bytes.slice(0, length))) {
+    if (length < HEADER_BYTES
+        || bytes.getInt(length) != computeChecksum(key, bytes.slice(0, length))) {
       throw new ArchiveException("the object " + getUrl(key) + " is corrupt");
     }
     if (bytes.get(0) != FORMAT_VERSION) {
@@ -187,11 +209,21 @@ public final class Archive {
           "the object %s has format version %d, but this release reads only version %d"
               .formatted(getUrl(key), bytes.get(0), FORMAT_VERSION));
     }
-    return bytes.slice(1, length - 1);
+    requireKnownLevel(bytes.get(1));
+    return bytes.slice(HEADER_BYTES, length - HEADER_BYTES);
   }
 
-  private static <T> ByteBuffer encodeRecord(String key, Class<T> type, T value) {
-    WireWriter object = beginObject(new WireWriter());
+  private static int requireKnownLevel(int level) {
+    if (level > SoftwareRelease.CURRENT.maxLevel()) {
+      throw new WireFormatException(
+          "the archive has the feature level %d, which is too new for release %s"
+              .formatted(level, SoftwareRelease.CURRENT));
+    }
+    return level;
+  }
+
+  private <T> ByteBuffer encodeRecord(String key, Class<T> type, T value) {
+    WireWriter object = beginObject(new WireWriter().setRevision(getFeatureLevel()));
     RecordCodec.of(type).encode(value, object);
     return endObject(key, object);
   }

@@ -1,6 +1,8 @@
 package io.sealflow.protocol.archive;
 
 import io.sealflow.protocol.env.ObjectStore;
+import io.sealflow.protocol.metadata.ClusterIdentity;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -8,14 +10,17 @@ import java.util.concurrent.Executor;
  * How a node uses the archive.
  *
  * @param period between the starts of two restore points
- * @param transferCount the objects that an upload or a download may hold in the heap at once
+ * @param transferCount the objects of logs that the node may hold in the heap at once, and as many
+ *     of checkpoints
+ * @param restores whether controllers without data start from the latest restore point
  */
-public record ArchiveConfiguration(ObjectStore store, Duration period, int transferCount) {
+public record ArchiveConfiguration(
+    ObjectStore store, Duration period, int transferCount, boolean restores) {
   /** The latest restore point is at most this old, plus the time that it takes to write one. */
   public static final Duration DEFAULT_PERIOD = Duration.ofSeconds(4);
 
   /** Returns an archive whose futures complete on {@code loop}. */
-  public Archive openArchive(Executor loop) {
-    return new Archive(store.completeOn(loop));
+  public Archive openArchive(Executor loop, ClusterMetadata metadata) {
+    return new Archive(store.completeOn(loop), () -> ClusterIdentity.getFeatureLevel(metadata));
   }
 }

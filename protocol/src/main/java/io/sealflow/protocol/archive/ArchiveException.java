@@ -1,7 +1,7 @@
 package io.sealflow.protocol.archive;
 
 /** The contents of an archive do not allow an operation. The message names the cause. */
-public final class ArchiveException extends RuntimeException {
+public class ArchiveException extends RuntimeException {
   public ArchiveException(String message) {
     super(message);
   }

@@ -42,4 +42,9 @@ public final class ArchiveKeys {
   public static String getPageKey(int source, long pageNumber, UploadId id) {
     return PAGES + source + "/" + pageNumber + "/" + id;
   }
+
+  /** Returns {@code key} without its last segment. */
+  public static String getPrefix(String key) {
+    return key.substring(0, key.lastIndexOf('/') + 1);
+  }
 }

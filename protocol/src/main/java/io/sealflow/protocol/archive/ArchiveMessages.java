@@ -55,6 +55,23 @@ public final class ArchiveMessages implements MessageCatalog {
   public record CommittedState(long queryId, LogId log, LogMessages.Checkpoint checkpoint)
       implements Message {}
 
+  /** Asks a node where its replicas of {@code logs} end. */
+  @MessageType(id = 575)
+  public record QueryEnds(long queryId, List<LogId> logs) implements Message {}
+
+  /** The answer to {@link QueryEnds}, for the logs of which the node has a replica. */
+  @MessageType(id = 576)
+  public record ReplicaEnds(long queryId, List<ReplicaEnd> ends) implements Message {}
+
+  /**
+   * The end of one replica.
+   *
+   * @param segmentNumber that of a written log's open segment; 0 for a computed log
+   * @param isIntact whether {@code storedOffset} covers all that the replica has acknowledged
+   */
+  public record ReplicaEnd(
+      LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset) {}
+
   /** Asks a sequencer to append no cut for {@code stages} for this long; 0 ends the pause. */
   @MessageType(id = 574)
   public record PauseCuts(List<Integer> stages, long durationMillis) implements Message {}

@@ -21,6 +21,12 @@ public record ArchiveOwner(long clusterId) {
 
   /** Makes this the owner of {@code generation}, unless it has another; returns whether it is. */
   public CompletableFuture<Boolean> claimGeneration(Archive archive, int generation) {
-    return archive.createRecord(ArchiveKeys.getGenerationKey(generation), ArchiveOwner.class, this);
+    // Equal owners must have equal bytes at every feature level.
+    return new Archive(archive.getStore())
+        .createRecord(ArchiveKeys.getGenerationKey(generation), ArchiveOwner.class, this);
+  }
+
+  public static CompletableFuture<ArchiveOwner> readOwner(Archive archive, int generation) {
+    return archive.readRecord(ArchiveKeys.getGenerationKey(generation), ArchiveOwner.class);
   }
 }

@@ -2,6 +2,8 @@ package io.sealflow.protocol.archive;
 
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.ShardPlacement;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,5 +30,10 @@ public record ArchivedCheckpoint(
 
   public Stream<String> streamKeys() {
     return files.stream().flatMap(file -> file.contents.streamKeys());
+  }
+
+  /** Returns the key of the shard's placement. */
+  public RecordKey getShardKey() {
+    return ShardPlacement.getKey(stage, shard);
   }
 }

@@ -89,6 +89,40 @@ public final class Futures {
     return result;
   }
 
+  /**
+   * Repeats {@code operation} after each failure of the archive, which it describes to {@code
+   * onFailure}. Only an {@link ArchiveConflictException} fails the result.
+   */
+  public static <T> CompletableFuture<T> retryUntilDone(
+      EventLoop loop,
+      Duration delay,
+      Supplier<CompletableFuture<T>> operation,
+      Consumer<String> onFailure) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    attemptOperation(loop, delay, operation, onFailure, result);
+    return result;
+  }
+
+  private static <T> void attemptOperation(
+      EventLoop loop,
+      Duration delay,
+      Supplier<CompletableFuture<T>> operation,
+      Consumer<String> onFailure,
+      CompletableFuture<T> result) {
+    consumeOutcome(
+        operation.get(),
+        loop,
+        result::complete,
+        failure -> {
+          if (failure instanceof ArchiveConflictException) {
+            result.completeExceptionally(failure);
+          } else {
+            onFailure.accept(String.valueOf(failure.getMessage()));
+            loop.schedule(delay, () -> attemptOperation(loop, delay, operation, onFailure, result));
+          }
+        });
+  }
+
   /** Ends when all {@code futures} have, also if one fails. */
   public static CompletableFuture<Void> awaitAll(
       Collection<? extends CompletableFuture<?>> futures) {

@@ -52,4 +52,15 @@ public record RestorePoint(
             checkpoints.stream().flatMap(ArchivedCheckpoint::streamKeys))
         .flatMap(Function.identity());
   }
+
+  /** Returns the size of the objects that a restore reads. */
+  public long getSizeBytes() {
+    return metadata.sizeBytes()
+        + bundles.sizeBytes()
+        + entries.stream().mapToLong(EntryObject::sizeBytes).sum()
+        + checkpoints.stream()
+            .flatMap(checkpoint -> checkpoint.files().stream())
+            .mapToLong(file -> file.contents().sizeBytes())
+            .sum();
+  }
 }

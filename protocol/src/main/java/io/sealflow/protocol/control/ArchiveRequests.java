@@ -2,6 +2,8 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
@@ -39,14 +41,16 @@ public final class ArchiveRequests implements MessageCatalog {
    * @param url null if the cluster has no archive
    * @param latest null until the leader knows of a restore point
    * @param ageMillis that of {@code latest}
+   * @param failure what delays the next restore point, or null
    * @param restore null unless the cluster has been restored
    */
   public record ArchiveStatus(
       @Nullable String url,
       @Nullable PointSummary latest,
       long ageMillis,
+      @Nullable String failure,
       @Nullable RestoreStatus restore) {
-    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, 0, null);
+    public static final ArchiveStatus NONE = new ArchiveStatus(null, null, 0, null, null);
   }
 
   /**
@@ -65,12 +69,13 @@ public final class ArchiveRequests implements MessageCatalog {
       List<String> awaitedProducers) {}
 
   /**
-   * Says that a node holds its data of the restore point, unless it has a {@code failure}.
+   * Says that a node holds the data of {@code role}, unless it has a {@code failure}.
    *
    * @param isPermanent whether an object is missing or corrupt
    */
   @MessageType(id = 562)
-  public record ReportDownload(int nodeId, @Nullable String failure, boolean isPermanent)
+  public record ReportDownload(
+      int nodeId, NodeRole role, @Nullable String failure, boolean isPermanent)
       implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {
@@ -80,8 +85,7 @@ public final class ArchiveRequests implements MessageCatalog {
 
   /** Says that the session {@code writerId} has resent all that the restore had lost. */
   @MessageType(id = 563, senders = Principal.Role.PRODUCER)
-  public record ConfirmResend(String source, String producer, long writerId)
-      implements ControlRequest<Done> {
+  public record ConfirmResend(LogId log, long writerId) implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {
       return Done.class;

@@ -111,8 +111,14 @@ public final class LogRequests implements MessageCatalog {
    *
    * @param metadataVersion 0, or the metadata version whose closed region and archived marks the
    *     state's marks may lack
+   * @param restoreMillis 0, or the time of a restore whose losses the producer has yet to resend
    */
-  public record OpenedSegment(Segment segment, ProducerState startState, long metadataVersion) {}
+  public record OpenedSegment(
+      Segment segment, ProducerState startState, long metadataVersion, long restoreMillis) {
+    public OpenedSegment(Segment segment, ProducerState startState, long metadataVersion) {
+      this(segment, startState, metadataVersion, 0);
+    }
+  }
 
   /** Asks whether a roll would give better replicas, without stopping acknowledgements. */
   @MessageType(id = 123, senders = Principal.Role.PRODUCER)

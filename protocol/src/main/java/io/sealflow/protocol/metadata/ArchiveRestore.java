@@ -13,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param generation of the archive, which the restore has begun
  * @param pointMillis the time of the restore point
  * @param lastTimeline the number of the last timeline of the restore point
+ * @param pipelineVersion the number of its active version
  * @param outputEnds the end of each output log at the restore point
+ * @param warnings why later restore points were not used
  */
 public record ArchiveRestore(
     int generation,
     String pointKey,
     long pointMillis,
     int lastTimeline,
-    List<LogPosition> outputEnds)
+    int pipelineVersion,
+    List<LogPosition> outputEnds,
+    List<String> warnings)
     implements MetadataRecord {
 
   /** The bits of a timeline's id that hold its generation. */

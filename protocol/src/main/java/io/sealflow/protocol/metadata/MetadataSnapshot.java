@@ -15,4 +15,8 @@ public record MetadataSnapshot(
     List<SourceClosure> closures) {
   /** A record and the metadata version that wrote it. */
   public record Entry(long version, MetadataRecord record) {}
+
+  public MetadataSnapshot withEntries(List<Entry> newEntries) {
+    return new MetadataSnapshot(version, newEntries, lastStep, steps, closures);
+  }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.LogId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,11 @@ public record PendingResend(int source, String producer, long restoreMillis)
 
   public static @Nullable PendingResend find(ClusterMetadata metadata, ProducerRecord member) {
     return metadata.getRecord(getKey(member.source(), member.name()), PendingResend.class);
+  }
+
+  public static @Nullable PendingResend find(ClusterMetadata metadata, LogId log) {
+    ProducerRecord member = metadata.getProducer(log);
+    return member == null ? null : find(metadata, member);
   }
 
   @Override

@@ -57,4 +57,19 @@ public record Topology(
         ? findCutGroup(outputs.get(group.index()).stage())
         : null;
   }
+
+  public boolean containsGroup(LogGroup group) {
+    return group.index()
+        < switch (group.kind()) {
+          case SOURCE -> sources.size();
+          case OUTPUT -> outputs.size();
+          case CUTS -> stages.size();
+        };
+  }
+
+  /** Returns whether workers store the logs of {@code group}; otherwise ingest nodes do. */
+  public boolean hasComputedLogs(LogGroup group) {
+    return group.kind() == LogGroup.Kind.OUTPUT
+        && !stages.get(outputs.get(group.index()).stage()).mode().hasWrittenOutputs();
+  }
 }

@@ -1,10 +1,12 @@
 package io.sealflow.storage.replica;
 
 import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.archive.ArchiveMessages.ReplicaEnd;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -22,6 +24,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.storage.journal.Journal;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicas of written logs on one node. It stays passive until the metadata lists this
  * incarnation, because only that metadata is sure to be as new as the contents of the journal.
+ * After a restore it also awaits its download.
  */
 public final class IngestRole implements CommittedLogs, ProducerProgress.Provider {
   private static final Duration REPAIR_PERIOD = Duration.ofMillis(100);
@@ -182,6 +186,27 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
         : Math.max(1, journal.getLogs().size());
   }
 
+  /** Returns null unless this node is a replica of the open segment of {@code log}. */
+  public @Nullable ReplicaEnd findEnd(LogId log) {
+    LogReplica replica = replicas.get(log);
+    SegmentTail tail = replica == null ? null : replica.getTail();
+    return replica == null || tail == null
+        ? null
+        : new ReplicaEnd(
+            log,
+            tail.segmentNumber,
+            replica.hasIntactTail(context.incarnation()),
+            tail.getOffset(),
+            tail.getCheckpointOffset());
+  }
+
+  /** Returns the latest committed state in that segment, or null. */
+  public LogMessages.@Nullable Checkpoint findCommittedState(LogId log) {
+    LogReplica replica = replicas.get(log);
+    SegmentTail tail = replica == null ? null : replica.getTail();
+    return tail == null ? null : tail.getCheckpoint();
+  }
+
   /** Returns the appends since the previous call. */
   public NodeLoad.Ingest pollLoad() {
     return appendHandler.pollLoad();
@@ -195,7 +220,10 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private void handleMetadataChange(MetadataChange change) {
     if (!registered) {
       NodeRecord node = metadata.getNode(context.node().id());
-      registered = node != null && node.incarnation() == context.incarnation();
+      registered =
+          node != null
+              && node.incarnation() == context.incarnation()
+              && !PendingDownloads.isPending(metadata, context.node().id(), NodeRole.INGEST);
       if (registered) {
         Set<LogId> storedLogs = new HashSet<>(journal.getLogs());
         metadata.getWrittenLogs().forEach(log -> applyRecord(log, storedLogs.contains(log.id())));

@@ -66,6 +66,7 @@ final class CutWriter {
   private List<GroupPosition> lastPositions = List.of();
   private long lastStep;
   private long lastCutNanos;
+  private long pauseEndNanos = Long.MIN_VALUE;
   private int failedInputCheckCount;
   private boolean hasAdvanced;
   private boolean isActive;
@@ -114,7 +115,7 @@ final class CutWriter {
           Duration.ofNanos(delayNanos),
           () -> {
             isCutScheduled = false;
-            if (isActive && !isWindowFull()) {
+            if (isActive && !isBlocked()) {
               appendCut();
             }
           });
@@ -125,13 +126,19 @@ final class CutWriter {
   void readInputs() {
     for (boolean hasRead = isActive; hasRead; ) {
       hasRead = false;
-      for (int index = 0; index < inputs.size() && !isWindowFull(); index++) {
+      for (int index = 0; index < inputs.size() && !isBlocked(); index++) {
         hasRead |= readChunk(index);
       }
     }
     if (isActive && (hasAdvanced || findCoveredStep() > lastStep)) {
       scheduleCut();
     }
+  }
+
+  /** Appends no cut for {@code duration}, which replaces any earlier one. */
+  void pauseCuts(Duration duration) {
+    pauseEndNanos = loop.getMonotonicNanos() + duration.toNanos();
+    loop.schedule(duration, this::readInputs);
   }
 
   void onCycleCredit(int nodeId, SequencerMessages.CycleCredit credit) {
@@ -281,7 +288,8 @@ final class CutWriter {
         && awaitedInputs.stream().allMatch(input -> input.coversStep(step, metadata));
   }
 
-  private boolean isWindowFull() {
-    return writer.getNextOffset() - writer.getCommittedOffset() >= MAX_UNCOMMITTED_CUTS;
+  private boolean isBlocked() {
+    return writer.getNextOffset() - writer.getCommittedOffset() >= MAX_UNCOMMITTED_CUTS
+        || loop.getMonotonicNanos() < pauseEndNanos;
   }
 }

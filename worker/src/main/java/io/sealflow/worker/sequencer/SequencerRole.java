@@ -2,6 +2,7 @@ package io.sealflow.worker.sequencer;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.protocol.archive.ArchiveMessages.PauseCuts;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
@@ -59,6 +60,7 @@ public final class SequencerRole {
                 writer.onCycleCredit(peer.getNodeId(), credit);
               }
             });
+    node.network().setHandler(PauseCuts.class, (_, request) -> pauseCuts(request));
     node.metrics().addCollector(this::collectMetrics);
     node.loop().scheduleRepeating(CONNECT_PERIOD, this::connectToNextServer);
     node.loop()
@@ -83,6 +85,13 @@ public final class SequencerRole {
     if (metadata.isLive(peer.getNodeId()) || !metadata.isLive(node.node().id())) {
       elections.onHeartbeat(peer, heartbeat.logs());
     }
+  }
+
+  private void pauseCuts(PauseCuts request) {
+    request.stages().stream()
+        .map(activeWriters::get)
+        .filter(Objects::nonNull)
+        .forEach(writer -> writer.pauseCuts(Duration.ofMillis(request.durationMillis())));
   }
 
   private void onMetadataChange(MetadataChange change) {

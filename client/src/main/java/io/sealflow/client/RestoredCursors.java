@@ -1,0 +1,72 @@
+package io.sealflow.client;
+
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.ArchiveRestore;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.RecordKey;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Decides whether a cursor from before a restore lies within the restore point. */
+final class RestoredCursors {
+  private RestoredCursors() {}
+
+  /**
+   * Returns {@code cursor} within the logs that every restore since {@code first} has kept. Throws
+   * INVALID_CURSOR if it has passed a record that one of them has lost.
+   */
+  static Cursor requireRestored(
+      ClusterMetadata metadata, ArchiveRestore first, SinkLogs sink, Cursor cursor) {
+    Cursor restored = cursor;
+    for (ArchiveRestore restore :
+        metadata.getRecords(RecordKey.Kind.ARCHIVE_RESTORE, ArchiveRestore.class)) {
+      if (restore.generation() >= first.generation()) {
+        restored = limitCursor(restore, sink, restored);
+      }
+    }
+    if (!hasPassedRecords(cursor, restored)) {
+      return restored;
+    }
+    Cursor offered = restored.withHistory(HistoryPosition.getLatest(metadata));
+    throw new ConsumerException(
+        ConsumerException.Code.INVALID_CURSOR,
+        ("the cursor %s of the sink '%s' is beyond the restore point of %s, from which the cluster"
+                + " was restored. Continue from the cursor %s; records after it may repeat")
+            .formatted(cursor, sink.name(), Instant.ofEpochMilli(first.pointMillis()), offered),
+        offered);
+  }
+
+  private static Cursor limitCursor(ArchiveRestore restore, SinkLogs sink, Cursor cursor) {
+    int version = Math.min(cursor.getPipelineVersion(), restore.pipelineVersion());
+    List<LogId> logs = sink.inVersion(sink.versions(), version).logs();
+    Map<LogId, Long> ends = restore.getEndOffsets();
+    List<LogCursor> positions = new ArrayList<>();
+    for (int slot = 0; slot < logs.size(); slot++) {
+      long endOffset = ends.getOrDefault(logs.get(slot), 0L);
+      LogCursor position = cursor.getLog(slot);
+      if (version < cursor.getPipelineVersion() || getRecordEnd(position) > endOffset) {
+        positions.add(LogCursor.atOffset(endOffset));
+      } else {
+        positions.add(position.skipMarkers(Math.min(0, endOffset - position.offset())));
+      }
+    }
+    return new Cursor(sink.id(), cursor.getHistory(), version, positions);
+  }
+
+  /** Entries without rows may be lost, so that a sink without new records keeps its cursors. */
+  private static boolean hasPassedRecords(Cursor cursor, Cursor restored) {
+    return cursor.getPipelineVersion() != restored.getPipelineVersion()
+        || IntStream.range(0, cursor.getLogCount())
+            .anyMatch(
+                slot -> getRecordEnd(cursor.getLog(slot)) > restored.getLog(slot).getSuffixEnd());
+  }
+
+  /** Returns an offset from which the entries before {@code position} have no rows. */
+  private static long getRecordEnd(LogCursor position) {
+    return position.getSuffixStart() + (position.suffixChecksum() == 0 ? 0 : 1);
+  }
+}

@@ -1,0 +1,203 @@
+package io.sealflow.controller.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.protocol.archive.ArchiveException;
+import io.sealflow.protocol.archive.ArchiveMessages.QueryEnds;
+import io.sealflow.protocol.archive.ArchiveMessages.ReplicaEnd;
+import io.sealflow.protocol.archive.ArchiveMessages.ReplicaEnds;
+import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.feed.LogLocator;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Finds for each log a committed offset that covers every entry which was acknowledged or delivered
+ * before the query. Each such entry is stored on two replicas, so their first answers bound it.
+ */
+final class LogEndReader {
+  private static final Duration MIN_POLL_DELAY = Duration.ofMillis(15);
+  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(240);
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
+
+  private static final class Query {
+    final CompletableFuture<Map<LogId, Long>> result = new CompletableFuture<>();
+    final Map<LogId, Long> ends = new TreeMap<>();
+
+    /** By log whose end is unknown, and by node. */
+    final Map<LogId, Map<Integer, ReplicaEnd>> reports = new TreeMap<>();
+
+    /** The records at the start of the query. */
+    final Map<LogId, WrittenLog> records = new HashMap<>();
+  }
+
+  private final LeaderContext context;
+  private final ClusterMetadata metadata;
+  private final LogLocator locator;
+  private final ShardReports shards;
+  private final Map<Long, Query> queries = new HashMap<>();
+
+  LogEndReader(LeaderContext context, ShardReports shards) {
+    this.context = context;
+    this.shards = shards;
+    metadata = context.getMetadata();
+    locator = metadata.createLogLocator(null);
+    context.getNetwork().setHandler(ReplicaEnds.class, this::handleEnds);
+  }
+
+  /** Returns the end of the open epoch of {@code earlier} in {@code later}, if it has one there. */
+  static OptionalLong findEpochEnd(WrittenLog earlier, WrittenLog later) {
+    Segment open = earlier.getOpenSegment();
+    if (open == null) {
+      return OptionalLong.of(earlier.baseOffset());
+    }
+    return Stream.concat(
+            later.segments().stream()
+                .filter(
+                    each -> each.epoch() > open.epoch() && each.epoch() != WrittenLog.LOST_EPOCH)
+                .map(Segment::startOffset),
+            Stream.of(later.baseOffset()).filter(_ -> later.getOpenSegment() == null))
+        .mapToLong(Long::longValue)
+        .findFirst();
+  }
+
+  /** {@code logs} must not be computed logs that have ended. */
+  CompletableFuture<Map<LogId, Long>> readEnds(Collection<LogId> logs) {
+    Query query = new Query();
+    for (LogId log : logs) {
+      query.reports.put(log, new TreeMap<>());
+      query.records.put(log, metadata.getWrittenLog(log));
+    }
+    long queryId = context.getLoop().getRandom().nextLong();
+    queries.put(queryId, query);
+    poll(queryId, MIN_POLL_DELAY, context.getLoop().getMonotonicNanos() + TIMEOUT.toNanos());
+    return query.result;
+  }
+
+  private void poll(long queryId, Duration delay, long deadlineNanos) {
+    Query query = queries.get(queryId);
+    if (query == null || resolveLogs(queryId, query, List.copyOf(query.reports.keySet()))) {
+      return;
+    }
+    if (context.getLoop().getMonotonicNanos() > deadlineNanos) {
+      queries.remove(queryId);
+      LogId log = query.reports.keySet().iterator().next();
+      query.result.completeExceptionally(
+          new ArchiveException("too few replicas of log " + log + " report its end"));
+      return;
+    }
+    Map<Integer, List<LogId>> logsByNode = new TreeMap<>();
+    for (LogId log : query.reports.keySet()) {
+      for (int nodeId : locator.getLastReplicaNodes(log)) {
+        logsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(log);
+      }
+    }
+    logsByNode.forEach(
+        (nodeId, logs) -> context.getNetwork().getPeer(nodeId).send(new QueryEnds(queryId, logs)));
+    Duration nextDelay = Collections.min(List.of(delay.multipliedBy(2), MAX_POLL_DELAY));
+    context.getLoop().schedule(delay, () -> poll(queryId, nextDelay, deadlineNanos));
+  }
+
+  private void handleEnds(Peer peer, ReplicaEnds reply) {
+    Query query = queries.get(reply.queryId());
+    if (query == null) {
+      return;
+    }
+    List<LogId> logs = new ArrayList<>();
+    for (ReplicaEnd end : reply.ends()) {
+      Map<Integer, ReplicaEnd> reports = query.reports.get(end.log());
+      if (reports != null) {
+        reports.merge(peer.getNodeId(), end, LogEndReader::mergeReports);
+        logs.add(end.log());
+      }
+    }
+    resolveLogs(reply.queryId(), query, logs);
+  }
+
+  private static ReplicaEnd mergeReports(ReplicaEnd first, ReplicaEnd later) {
+    return first.segmentNumber() == later.segmentNumber() && first.isIntact()
+        ? new ReplicaEnd(
+            first.log(),
+            first.segmentNumber(),
+            true,
+            first.storedOffset(),
+            Math.max(first.committedOffset(), later.committedOffset()))
+        : later;
+  }
+
+  /** Returns whether the query has ended. */
+  private boolean resolveLogs(long queryId, Query query, List<LogId> logs) {
+    for (LogId log : logs) {
+      Map<Integer, ReplicaEnd> reports = requireNonNull(query.reports.get(log));
+      OptionalLong end =
+          metadata.getVersions().topology().hasComputedLogs(log.group())
+              ? findComputedEnd(log, reports)
+              : findWrittenEnd(requireNonNull(query.records.get(log)), reports);
+      if (end.isPresent()) {
+        query.reports.remove(log);
+        query.ends.put(log, end.getAsLong());
+      }
+    }
+    if (query.reports.isEmpty()) {
+      queries.remove(queryId);
+      query.result.complete(query.ends);
+    }
+    return query.reports.isEmpty();
+  }
+
+  private OptionalLong findWrittenEnd(WrittenLog atStart, Map<Integer, ReplicaEnd> reports) {
+    WrittenLog log = metadata.getWrittenLog(atStart.id());
+    OptionalLong epochEnd = findEpochEnd(atStart, log);
+    if (epochEnd.isPresent()) {
+      return epochEnd;
+    }
+    Segment open = requireNonNull(log.getOpenSegment());
+    reports.values().removeIf(report -> report.segmentNumber() != open.number());
+    long committedOffset = getCommittedOffset(reports.values());
+    Map<Integer, ReplicaEnd> covered = new TreeMap<>(reports);
+    covered.values().removeIf(report -> report.storedOffset() > committedOffset);
+    long intactCount = covered.values().stream().filter(ReplicaEnd::isIntact).count();
+    return open.isCoveredBy(covered.keySet(), intactCount)
+        ? OptionalLong.of(Math.max(committedOffset, log.baseOffset()))
+        : OptionalLong.empty();
+  }
+
+  /** A replica that has stopped never ends its recovery, but must not block the archive. */
+  private OptionalLong findComputedEnd(LogId log, Map<Integer, ReplicaEnd> reports) {
+    int stage = metadata.getVersions().topology().outputs().get(log.group().index()).stage();
+    List<ReplicaEnd> known =
+        metadata.getShardNodes(stage, log.index()).stream()
+            .filter(reports::containsKey)
+            .filter(
+                nodeId ->
+                    requireNonNull(reports.get(nodeId)).isIntact()
+                        || shards.hasAlarm(stage, log.index(), nodeId))
+            .map(nodeId -> requireNonNull(reports.get(nodeId)))
+            .toList();
+    long committedOffset = getCommittedOffset(known);
+    long coveredCount = known.stream().filter(end -> end.storedOffset() <= committedOffset).count();
+    return coveredCount >= Replication.QUORUM || known.size() >= Replication.REPLICA_COUNT
+        ? OptionalLong.of(committedOffset)
+        : OptionalLong.empty();
+  }
+
+  private static long getCommittedOffset(Collection<ReplicaEnd> reports) {
+    return reports.stream().mapToLong(ReplicaEnd::committedOffset).max().orElse(0);
+  }
+}

@@ -1,0 +1,126 @@
+package io.sealflow.controller.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.controller.store.Transaction;
+import io.sealflow.protocol.call.Done;
+import io.sealflow.protocol.control.ArchiveRequests.PointSummary;
+import io.sealflow.protocol.control.ArchiveRequests.ReportDownload;
+import io.sealflow.protocol.control.ArchiveRequests.RestoreStatus;
+import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.metadata.ArchiveRestore;
+import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PendingDownloads;
+import io.sealflow.protocol.metadata.PendingResend;
+import io.sealflow.protocol.metadata.RecordKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Records the downloads and resends that follow a restore, and reports those that are missing. */
+final class RestoreTracker {
+  private static final int MAX_NAMED_PRODUCER_COUNT = 8;
+
+  private record Download(int nodeId, NodeRole role) {}
+
+  private final ClusterMetadata metadata;
+  private final Map<Download, ReportDownload> failedReports = new LinkedHashMap<>();
+
+  RestoreTracker(LeaderContext context) {
+    metadata = context.getMetadata();
+    MetadataStore store = context.getStore();
+    context.setCallHandler(
+        ReportDownload.class,
+        (report, call) ->
+            CallTransactions.commitAndReply(store, call, it -> recordDownload(report, it)));
+    context.getProblems().addFinder(Problem.Kind.ARCHIVE, this::findProblems);
+  }
+
+  @Nullable RestoreStatus findStatus(String archiveUrl) {
+    ArchiveRestore restore = ArchiveRestore.findLatest(metadata);
+    return restore == null
+        ? null
+        : new RestoreStatus(
+            new PointSummary(archiveUrl + "/" + restore.pointKey(), restore.pointMillis()),
+            restore.warnings(),
+            getDownloadingNodes(),
+            streamFailures().filter(ReportDownload::isPermanent).map(this::describe).toList(),
+            getAwaitedProducers());
+  }
+
+  private Done recordDownload(ReportDownload report, Transaction transaction) {
+    PendingDownloads pending = PendingDownloads.find(metadata);
+    if (report.failure() != null) {
+      failedReports.put(new Download(report.nodeId(), report.role()), report);
+    } else if (pending != null) {
+      PendingDownloads remaining = pending.withoutNode(report.nodeId(), report.role());
+      if (remaining.getNodeIds().isEmpty()) {
+        transaction.delete(PendingDownloads.KEY);
+      } else {
+        transaction.put(remaining);
+      }
+    }
+    return new Done();
+  }
+
+  private Stream<String> findProblems() {
+    List<String> problems = new ArrayList<>(streamFailures().map(this::describe).toList());
+    List<String> nodes = getDownloadingNodes();
+    if (!nodes.isEmpty()) {
+      problems.add(
+          "The restore waits for these nodes to start and download their data: %s."
+              .formatted(String.join(", ", nodes)));
+    }
+    List<String> producers = getAwaitedProducers();
+    if (!producers.isEmpty()) {
+      problems.add(
+          ("Windows stay open until %d producers have resent what the restore has lost: %s. Start"
+                  + " them, or give up their events with 'sealflow producers remove'.")
+              .formatted(
+                  producers.size(),
+                  producers.stream()
+                      .limit(MAX_NAMED_PRODUCER_COUNT)
+                      .collect(Collectors.joining(", "))));
+    }
+    return problems.stream();
+  }
+
+  private Stream<ReportDownload> streamFailures() {
+    return failedReports.values().stream()
+        .filter(report -> PendingDownloads.isPending(metadata, report.nodeId(), report.role()));
+  }
+
+  private String describe(ReportDownload report) {
+    return "Node %s cannot download its data of the restore point: %s."
+        .formatted(getNodeName(report.nodeId()), report.failure());
+  }
+
+  private List<String> getDownloadingNodes() {
+    PendingDownloads pending = PendingDownloads.find(metadata);
+    return pending == null
+        ? List.of()
+        : pending.getNodeIds().stream().map(this::getNodeName).toList();
+  }
+
+  private List<String> getAwaitedProducers() {
+    return metadata.getRecords(RecordKey.Kind.PENDING_RESEND, PendingResend.class).stream()
+        .map(
+            resend ->
+                metadata.getVersions().topology().sources().get(resend.source()).name()
+                    + "/"
+                    + resend.producer())
+        .toList();
+  }
+
+  private String getNodeName(int nodeId) {
+    return requireNonNull(metadata.getNode(nodeId)).spec().name();
+  }
+}

@@ -1,0 +1,42 @@
+package io.sealflow.protocol.archive;
+
+import io.sealflow.protocol.bytes.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Bounds the objects that are in the heap at once. It belongs to one event loop. */
+public final class BufferPool {
+  private final Deque<WireWriter> freeBuffers = new ArrayDeque<>();
+  private final Deque<CompletableFuture<WireWriter>> waiters = new ArrayDeque<>();
+
+  public BufferPool(int bufferCount) {
+    for (int index = 0; index < bufferCount; index++) {
+      freeBuffers.add(new WireWriter());
+    }
+  }
+
+  /** Lends {@code action} a buffer until its result is done. Callers are served in turn. */
+  public <T> CompletableFuture<T> runWithBuffer(Function<WireWriter, CompletableFuture<T>> action) {
+    CompletableFuture<WireWriter> acquired = new CompletableFuture<>();
+    if (freeBuffers.isEmpty()) {
+      waiters.add(acquired);
+    } else {
+      acquired.complete(freeBuffers.removeLast());
+    }
+    return acquired.thenCompose(
+        buffer ->
+            CompletableFuture.completedFuture(buffer)
+                .thenCompose(action)
+                .whenComplete((value, failure) -> releaseBuffer(buffer)));
+  }
+
+  private void releaseBuffer(WireWriter buffer) {
+    if (waiters.isEmpty()) {
+      freeBuffers.add(buffer);
+    } else {
+      waiters.removeFirst().complete(buffer);
+    }
+  }
+}
