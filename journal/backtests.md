@@ -9,7 +9,7 @@ it saves each event three times with fsync and computes it three times, although
 
 | Option | Result |
 |---|---|
-| Send the archived batches through `run`'s cluster | Not built. The whole cluster sustains 7 to 15M events/s under overload on this machine, and the archived times of an `assigned` field would need a bypass in the writer |
+| Send the archived batches through `run`'s cluster | Not built. A cluster of release 0.3.0 fell to 7 to 15M events/s under overload on one machine, and the archived times of an `assigned` field would need a bypass in the writer |
 | `LocalPipeline`, the single-threaded runner of the tests | Not measured. The runs below take about 0.5 µs of CPU for each event, which would be 2M events/s on one thread |
 | **`ParallelPipeline`**: the cluster's evaluators and engines in one process, without logs or replicas | 21 to 29M events/s for the whole command |
 
@@ -30,7 +30,7 @@ A program wrote that archive in the cluster's format. The sorted output was equa
 | `pivara`, 24M events, 16 shards, G1 (one run) | 5.5 | 9.2 | 137 |
 
 On a loaded machine G1 had paused for 2.3 of 16 s, so we expected the parallel collector to win. It gained nothing on the idle one, and the launcher keeps its options.
-Neither do more than 16 shards help. We did not find out what limits the rate at about 40M events/s; half of the cores are idle, and the barrier after each round waits for the shard of the hottest merchant.
+Neither do more than 16 shards help. We did not find out what limits the rate at about 40M events/s. Fewer than 20 cores are busy; our guess is that each round waits for the shard of the hottest merchant.
 With `-Xmx512m`, 48M events with a million merchants spilled, and gave the same record counts as with the default heap.
 
 ## Which windows close

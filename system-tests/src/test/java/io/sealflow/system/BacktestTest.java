@@ -149,6 +149,46 @@ class BacktestTest {
   }
 
   @Test
+  void joinsSourcesByNameFromS3AndReadsAnUntimedOneWhole() throws Exception {
+    String payments = "  payments: {fields: {id: int64, time: timestamp}, seal: [time]}\n";
+    String blocked = "  blocked: {fields: {id: int64}}\n";
+    String pipeline =
+        """
+        pipeline: matches
+        sources:
+        %scomponents:
+          matches: {type: join, inputs: {left: payments, right: blocked}, on: [id]}
+        sinks: [matches]
+        """;
+    try (var server = new S3Server(directory.resolve("server"))) {
+      store.close();
+      store = ObjectStores.open("s3://" + S3Server.BUCKET + "/archive", server.getSettings());
+      var builder = new ArchiveBuilder(store, createBundle(pipeline.formatted(payments + blocked)));
+      for (long id = 0; id < 10; id++) {
+        Column ids = Column.of(FieldType.INT64, new long[] {id});
+        Batch payment = Batch.of(1, ids, Column.of(FieldType.TIMESTAMP, new long[] {id * 1000}));
+        builder.addIncrement(0, SealMap.EMPTY, List.of(builder.writeEvents(0, List.of(payment))));
+        List<Batch> entries = id % 2 == 0 ? List.of(Batch.of(1, ids)) : List.of();
+        builder.addIncrement(1, SealMap.EMPTY, List.of(builder.writeEvents(1, entries)));
+      }
+      builder.writeRestorePoint(SourceHistory.NO_MISSING_EVENT);
+
+      CommandResult result =
+          runBacktest(
+              pipeline.formatted(blocked + payments),
+              "--archive-endpoint=" + server.getSettings().endpoint(),
+              "--archive-region=" + S3Server.REGION,
+              "--from=1970-01-01T00:00:05Z");
+
+      assertThat(result.error()).contains("The source blocked was not sealed on a time");
+      assertThat(readSorted("matches"))
+          .containsExactly(
+              "{\"id\":6,\"time\":\"1970-01-01T00:00:06Z\"}",
+              "{\"id\":8,\"time\":\"1970-01-01T00:00:08Z\"}");
+    }
+  }
+
+  @Test
   void keepsAssignedTimes() throws IOException {
     String pipeline =
         """
