@@ -19,6 +19,8 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.simulator.SimulatedNode;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,7 @@ class CatchUpTest {
   private int stuckProducerCount;
   private int snapshotMillis;
   private int idleShardCount;
+  private UnaryOperator<ProducerOptions> configureProducer = UnaryOperator.identity();
   private ReplacementClient replacements;
   private AdminClient admin;
   private long sentCount;
@@ -362,6 +366,61 @@ class CatchUpTest {
     assertCurrent();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void addedIngestNodesEvaluateTheBacklogOfOverloadedOnes(Job job) {
+    int capacity = 2 * CAPACITY;
+    addIngestNodesUnderOverload(job, 3 * capacity);
+    runLoad(3 * capacity, 20);
+
+    assertThat(measureThroughput(3 * capacity, 10)).isGreaterThan(4L * capacity * 8 / 10);
+    runLoad(0, 30);
+    assertCurrent();
+  }
+
+  @Test
+  void backlogSurvivesFaultsWhileAddedIngestNodesCopyIt() {
+    int rate = 4 * CAPACITY;
+    ClusterMetadata metadata = addIngestNodesUnderOverload(Job.SEAL, rate);
+    for (int second = 0; findCopiedSegments(metadata).isEmpty(); second++) {
+      assertThat(second).isLessThan(15);
+      runLoad(rate, 1);
+    }
+
+    List<Integer> nodeIds = findCopiedSegments(metadata).getFirst().getNodeIds();
+    simulation.getNode(nodeIds.getFirst()).losePower();
+    getNodes(NodeRole.CONTROLLER).forEach(SimulatedNode::crash);
+    getNodes(NodeRole.CONTROLLER).forEach(SimulatedNode::restart);
+    runLoad(rate, 5);
+    simulation.getNode(nodeIds.getLast()).losePower();
+    runLoad(0, 40);
+
+    assertCurrent();
+    assertThat(findCopiedSegments(metadata)).isEmpty();
+  }
+
+  /** Offers three ingest nodes {@code eventsPerSecond} for 20 s, and then adds nine. */
+  private ClusterMetadata addIngestNodesUnderOverload(Job job, int eventsPerSecond) {
+    layout = new ClusterLayout(3, 12, 3);
+    // A simulated node evaluates on its event loop, so the overload also delays acknowledgements.
+    configureProducer = options -> options.withMaxBufferedEvents(eventsPerSecond * 3);
+    SealflowClient client = startJob(job);
+    List<SimulatedNode> addedNodes = getNodes(NodeRole.INGEST).subList(3, 12);
+    addedNodes.forEach(node -> await(admin.setDraining(node.getSpec().name(), true)));
+    runLoad(0, 10);
+    getNodes(NodeRole.WORKER).forEach(node -> node.setCpuSpeed(20));
+    runLoad(eventsPerSecond, 20);
+    addedNodes.forEach(node -> await(admin.setDraining(node.getSpec().name(), false)));
+    return client.getMetadata();
+  }
+
+  private static List<WrittenLog.Segment> findCopiedSegments(ClusterMetadata metadata) {
+    return metadata.getWrittenLogs().stream()
+        .flatMap(log -> log.segments().stream())
+        .filter(segment -> segment.isTakingOver(segment.getNodeIds().getFirst()))
+        .toList();
+  }
+
   /** Returns the events a second that the sinks get under the load {@code eventsPerSecond}. */
   private long measureThroughput(int eventsPerSecond, int seconds) {
     long startCount = getDeliveredCount();
@@ -369,7 +428,7 @@ class CatchUpTest {
     return (getDeliveredCount() - startCount) / seconds;
   }
 
-  private void startJob(Job job) {
+  private SealflowClient startJob(Job job) {
     CompiledPipeline.Compiler compiler = new PipelineCompiler();
     SealflowClient client =
         new AssembledCluster(
@@ -395,8 +454,12 @@ class CatchUpTest {
       deliveredCounts.put(await(client.openConsumer(ConsumerOptions.of(sink))), 0L);
     }
     for (int index = 0; index < PRODUCER_COUNT; index++) {
-      producers.add(await(client.openProducer(ProducerOptions.of("events", "" + index))));
+      producers.add(
+          await(
+              client.openProducer(
+                  configureProducer.apply(ProducerOptions.of("events", "" + index)))));
     }
+    return client;
   }
 
   private Bundle createBundle(Job job) {

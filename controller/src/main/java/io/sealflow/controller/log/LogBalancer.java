@@ -67,6 +67,7 @@ final class LogBalancer {
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
+  private final LogRedistributor redistributor;
   private final Map<LogId, LogController> controllers;
 
   /** By node id, when its measured load will reflect its latest move. */
@@ -75,11 +76,18 @@ final class LogBalancer {
   /** By node id, for how many rounds its load has exceeded the lowest of its zone. */
   private final Map<Integer, Integer> unequalRoundCounts = new HashMap<>();
 
+  /** By node id, until when a node that has lost logs for its load does not count as underused. */
+  private final Map<Integer, Long> targetHoldOffNanos = new HashMap<>();
+
   /** By zone, until when its counts are not evened out. */
   private final Map<String, Long> countHoldOffNanos = new HashMap<>();
 
   LogBalancer(
-      LeaderContext context, ReplicaSelector selector, Map<LogId, LogController> controllers) {
+      LeaderContext context,
+      ReplicaSelector selector,
+      Map<LogId, LogController> controllers,
+      SegmentMover mover) {
+    redistributor = new LogRedistributor(context, this::planMove, mover);
     this.context = context;
     this.selector = selector;
     this.controllers = controllers;
@@ -99,6 +107,9 @@ final class LogBalancer {
     long nowNanos = context.getLoop().getMonotonicNanos();
     zones.forEach(
         (zone, nodes) -> {
+          if (redistributeLogs(nodes)) {
+            return;
+          }
           if (balanceLoads(nodes)) {
             countHoldOffNanos.put(zone, nowNanos + COUNT_HOLD_OFF.toNanos());
           } else if (nowNanos >= countHoldOffNanos.getOrDefault(zone, Long.MIN_VALUE)
@@ -106,6 +117,24 @@ final class LogBalancer {
             balanceCounts(nodes);
           }
         });
+  }
+
+  private boolean redistributeLogs(List<NodeRecord> nodes) {
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    boolean hasMoved =
+        redistributor.redistributeLogs(
+            nodes,
+            this::isSettled,
+            node ->
+                context.getOutages().isUpFor(node.spec().id(), MIN_TARGET_UPTIME)
+                    && nowNanos
+                        >= targetHoldOffNanos.getOrDefault(node.spec().id(), Long.MIN_VALUE));
+    if (hasMoved) {
+      nodes.forEach(
+          node ->
+              settledNanos.put(node.spec().id(), nowNanos + ReplicaSelector.LOAD_WINDOW.toNanos()));
+    }
+    return hasMoved;
   }
 
   private boolean balanceLoads(List<NodeRecord> zoneNodes) {
@@ -181,6 +210,7 @@ final class LogBalancer {
         source.load = sourceLoad;
         target.load = targetLoad;
         settledNanos.put(source.node.spec().id(), settledAtNanos);
+        targetHoldOffNanos.put(source.node.spec().id(), settledAtNanos + COUNT_HOLD_OFF.toNanos());
         settledNanos.put(target.node.spec().id(), settledAtNanos);
       }
     }

@@ -61,9 +61,9 @@ public final class LogCoordinator implements LogCloser {
 
     selector = new ReplicaSelector(context);
     sendLimiter = new RecordSendLimiter(context.getLoop());
-    balancer = new LogBalancer(context, selector, controllers);
     joinLimiter = new JoinLimiter(context);
     mover = new SegmentMover(context, selector);
+    balancer = new LogBalancer(context, selector, controllers, mover);
     for (WrittenLog log : metadata.getWrittenLogs()) {
       selector.recordAssignment(log);
       getController(log.id());

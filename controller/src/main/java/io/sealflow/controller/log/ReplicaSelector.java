@@ -147,7 +147,7 @@ final class ReplicaSelector {
         target);
   }
 
-  private boolean canJoin(Collection<Integer> peers, NodeRecord node) {
+  boolean canJoin(Collection<Integer> peers, NodeRecord node) {
     return peers.stream().noneMatch(peer -> getNode(peer).spec().sharesProcess(node.spec()));
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeOutages;
+import io.sealflow.controller.log.OpenSegmentMonitor.Move;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
@@ -25,13 +26,18 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Moves closed segments off dead and draining nodes, and back to zones that have returned. It lists
- * a further replica, which copies the entries by itself, and removes the old one only when three
- * others hold all of them.
+ * Moves closed segments off dead and draining nodes, back to zones that have returned, and to the
+ * nodes that take over a backlog. It lists a further replica, which copies the entries by itself,
+ * and removes the old one only when three others hold all of them.
  */
 final class SegmentMover {
   /** Longer than a restart, after which the node repairs its own copy. */
   private static final Duration MIN_DOWNTIME = Duration.ofSeconds(10);
+
+  /** Longer than a live writer takes to follow the advice to roll. */
+  private static final Duration ROLL_TIMEOUT = Duration.ofSeconds(10);
+
+  private record BacklogMove(Move move, long deadlineNanos) {}
 
   private final LeaderContext context;
   private final ReplicaSelector selector;
@@ -42,19 +48,32 @@ final class SegmentMover {
   /** The replicas that have reported a complete copy since the previous round. */
   private final Map<SegmentId, Set<Replica>> completeCopies = new HashMap<>();
 
+  private final Map<LogId, List<BacklogMove>> backlogMoves = new HashMap<>();
+
   SegmentMover(LeaderContext context, ReplicaSelector selector) {
     this.context = context;
     this.selector = selector;
     context.getNetwork().setHandler(LogMessages.CompleteSegments.class, this::handleReply);
   }
 
+  /** Makes the closed segments of {@code log} follow {@code move} once the log has rolled. */
+  void planBacklogMove(LogId log, Move move) {
+    long deadlineNanos = context.getLoop().getMonotonicNanos() + ROLL_TIMEOUT.toNanos();
+    backlogMoves
+        .computeIfAbsent(log, _ -> new ArrayList<>())
+        .add(new BacklogMove(move, deadlineNanos));
+  }
+
   /** Returns the changed records of those of {@code logs} that can make a step. */
   List<WrittenLog> runRound(List<WrittenLog> logs) {
     findLeavingNodes();
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    backlogMoves.values().forEach(moves -> moves.removeIf(each -> nowNanos >= each.deadlineNanos));
+    backlogMoves.values().removeIf(List::isEmpty);
     List<WrittenLog> changed = new ArrayList<>();
     for (WrittenLog log : logs) {
       List<Segment> segments =
-          log.segments().stream().map(segment -> moveSegment(log.id(), segment)).toList();
+          log.segments().stream().map(segment -> moveSegment(log, segment)).toList();
       if (!segments.equals(log.segments())) {
         changed.add(LogTransitions.replaceSegments(log, segments));
       }
@@ -80,9 +99,32 @@ final class SegmentMover {
     }
   }
 
-  private Segment moveSegment(LogId log, Segment segment) {
+  /** Adds the targets of the log's backlog moves in front, so that readers prefer them. */
+  private List<Replica> addBacklogTargets(WrittenLog log, Segment segment) {
+    List<Replica> replicas = new ArrayList<>(segment.replicas());
+    Segment last = log.segments().getLast();
+    for (BacklogMove planned : backlogMoves.getOrDefault(log.id(), List.of())) {
+      int sourceId = planned.move.fromNodeId();
+      int targetId = planned.move.toNodeId();
+      List<Integer> peers =
+          replicas.stream().map(Replica::nodeId).filter(id -> id != sourceId).toList();
+      if (last.indexOfNode(targetId) >= 0
+          && segment.indexOfNode(sourceId) >= 0
+          && !leavingNodes.contains(targetId)
+          && selector.canJoin(peers, requireNonNull(context.getMetadata().getNode(targetId)))) {
+        replicas.addFirst(last.replicas().get(last.indexOfNode(targetId)));
+      }
+    }
+    return replicas;
+  }
+
+  private Segment moveSegment(WrittenLog log, Segment segment) {
     if (!segment.hasEnd()) {
       return segment;
+    }
+    List<Replica> extended = addBacklogTargets(log, segment);
+    if (extended.size() > segment.replicas().size()) {
+      return setReplicas(segment, extended);
     }
     List<Integer> stayingNodes =
         segment.getNodeIds().stream().filter(nodeId -> !leavingNodes.contains(nodeId)).toList();
@@ -100,7 +142,7 @@ final class SegmentMover {
     if (stayingNodes.size() < REPLICA_COUNT || segment.replicas().size() == REPLICA_COUNT) {
       return segment;
     }
-    SegmentId id = new SegmentId(log, segment.number());
+    SegmentId id = new SegmentId(log.id(), segment.number());
     List<Replica> complete =
         stayingNodes.stream()
             .map(nodeId -> requireNonNull(context.getMetadata().getNode(nodeId)))
@@ -108,7 +150,12 @@ final class SegmentMover {
             .filter(completeCopies.getOrDefault(id, Set.of())::contains)
             .toList();
     List<Replica> kept = selector.selectAcrossZones(complete);
+    boolean isBacklogCopied =
+        stayingNodes.stream()
+            .filter(segment::isTakingOver)
+            .allMatch(nodeId -> complete.stream().anyMatch(replica -> replica.nodeId() == nodeId));
     if (kept.size() == REPLICA_COUNT
+        && isBacklogCopied
         && selector.countZones(kept.stream().map(Replica::nodeId).toList()) == zoneCount) {
       return setReplicas(segment, kept);
     }

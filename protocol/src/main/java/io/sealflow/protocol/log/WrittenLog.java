@@ -64,7 +64,8 @@ public record WrittenLog(
    * @param number identifies the segment within its log
    * @param epoch the epoch of the writer; entries with another epoch are not part of the segment
    * @param endOffset {@link #NO_END} until a roll or recovery records the end
-   * @param replicas three, or more while a closed segment moves to another node
+   * @param replicas three, or more while a closed segment moves to other nodes. Those come first if
+   *     they take over a backlog, and otherwise last
    */
   public record Segment(
       long number, long epoch, long startOffset, long endOffset, List<Replica> replicas) {
@@ -99,6 +100,15 @@ public record WrittenLog(
       return intactCount > voters.size() - Replication.QUORUM || nodeIds.containsAll(voters);
     }
 
+    /**
+     * Returns whether {@code nodeId} precedes three other replicas, as one that takes over a
+     * backlog does.
+     */
+    public boolean isTakingOver(int nodeId) {
+      int index = indexOfNode(nodeId);
+      return index >= 0 && index < replicas.size() - Replication.REPLICA_COUNT;
+    }
+
     /** Returns the index in {@link #replicas} of {@code nodeId}, or -1. */
     public int indexOfNode(int nodeId) {
       for (int index = 0; index < replicas.size(); index++) {
@@ -129,6 +139,14 @@ public record WrittenLog(
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code nodeId} copies the entry at {@code offset} because readers wait for it.
+   */
+  public boolean isTakingOver(int nodeId, long offset) {
+    Segment segment = findSegment(offset);
+    return segment != null && segment.isTakingOver(nodeId);
   }
 
   /** Returns the nodes that hold or will receive the entry at {@code offset}; may be empty. */

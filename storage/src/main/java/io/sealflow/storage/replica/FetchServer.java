@@ -20,7 +20,7 @@ import java.util.function.BooleanSupplier;
  * Answers the fetches of peers, one in each iteration of the event loop. While a peer catches up,
  * every acknowledgement needs this node, so appends must not wait behind a burst of fetches. No
  * quorum waits for the entries of a closed segment, so a busy node serves few fetches of them, and
- * refuses the others.
+ * refuses the others, unless the peer takes over its backlog.
  */
 final class FetchServer {
   /** Ends a reply early when its entries are small, or must be read from the disk. */
@@ -80,7 +80,7 @@ final class FetchServer {
     LogReplica replica = replicas.get(request.log());
     readStartNanos = loop.getMonotonicNanos();
     FetchedEntries reply =
-        replica == null || !peer.isWritable() || !admitFetch(replica, request)
+        replica == null || !peer.isWritable() || !admitFetch(peer, replica, request)
             ? new FetchedEntries(request, List.of(), null, CopyStatus.NONE)
             : replica.serveFetch(request, incarnation, hasReadTime);
     if (!reply.entries().isEmpty()
@@ -92,8 +92,9 @@ final class FetchServer {
     }
   }
 
-  private boolean admitFetch(LogReplica replica, FetchEntries request) {
+  private boolean admitFetch(Peer peer, LogReplica replica, FetchEntries request) {
     return request.fromOffset() >= replica.getRecord().baseOffset()
+        || replica.getRecord().isTakingOver(peer.getNodeId(), request.fromOffset())
         || remainingRepairFetchCount-- > 0;
   }
 

@@ -117,7 +117,8 @@ final class GapFiller {
   /** A restarted node acknowledges nothing in an open segment, so only a recovery waits for it. */
   private boolean isBackground(LogReplica replica, FetchEntries request) {
     SegmentTail tail = replica.getTail();
-    return request.fromOffset() < replica.getRecord().baseOffset()
+    return (request.fromOffset() < replica.getRecord().baseOffset()
+            && !replica.getRecord().isTakingOver(context.node().id(), request.fromOffset()))
         || (replica.isOpen() && tail != null && tail.incarnation != context.incarnation());
   }
 
