@@ -13,6 +13,9 @@ final class CompactionPolicy {
   static final int BACKLOG_RUN_COUNT = 18;
   static final int MAX_RUN_COUNT = 28;
 
+  /** Beyond this number of runs, optional writes wait, so that they cause no pause. */
+  static final int OPTIONAL_WRITE_RUN_COUNT = 14;
+
   private CompactionPolicy() {}
 
   /**

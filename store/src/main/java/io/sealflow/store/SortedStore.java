@@ -47,6 +47,9 @@ public final class SortedStore implements AutoCloseable {
   /** Each merges newer runs than the one before it. The last one runs first. */
   private final List<Compaction> compactions = new ArrayList<>();
 
+  /** A long compaction keeps its input runs to its end, so only an owner that adds runs pauses. */
+  private boolean hasWrittenDuringMerge;
+
   private long bufferBytes;
   private long expiredTime = Entry.DELETED;
   private long modificationCount;
@@ -113,7 +116,18 @@ public final class SortedStore implements AutoCloseable {
     return (pendingWrites.size() > 1
             && !pendingWrites.get(pendingWrites.size() - 2).isDone()
             && pool.getOwnFreeBytes() < pool.getCapacityBytes() / 2)
-        || (runs.size() > CompactionPolicy.BACKLOG_RUN_COUNT && isMerging());
+        || (runs.size() > CompactionPolicy.BACKLOG_RUN_COUNT
+            && isMerging()
+            && hasWrittenDuringMerge);
+  }
+
+  /**
+   * Returns whether a write that can wait should do so, until a task of the executors has ended.
+   */
+  public boolean defersOptionalWrites() {
+    return isBacklogged()
+        || pendingWrites.size() > 2
+        || (runs.size() > CompactionPolicy.OPTIONAL_WRITE_RUN_COUNT && isMerging());
   }
 
   /** Passes the entries that are in the heap to {@code receiver}, and adds the other keys. */
@@ -227,6 +241,7 @@ public final class SortedStore implements AutoCloseable {
       return modificationCount != startCount;
     }
     finishMerge();
+    hasWrittenDuringMerge = false;
     int firstInput =
         CompactionPolicy.findFirstInput(
             runs, compactions.isEmpty() ? 0 : runs.indexOf(compactions.getLast().getOutput()) + 1);
@@ -239,9 +254,10 @@ public final class SortedStore implements AutoCloseable {
         || modificationCount != startCount;
   }
 
-  /** Does only the first part of {@link #compactSlice}, and so replaces no file. */
-  public void installFinishedWrites() {
+  /** As {@link #compactSlice}, but replaces files only while there are many runs. */
+  public boolean compactUrgentSlice() {
     installWrites(false);
+    return runs.size() > CompactionPolicy.URGENT_RUN_COUNT && compactSlice();
   }
 
   private boolean isMerging() {
@@ -415,6 +431,7 @@ public final class SortedStore implements AutoCloseable {
     if (runs.size() > CompactionPolicy.URGENT_RUN_COUNT) {
       compactSlice();
     }
+    hasWrittenDuringMerge = true;
   }
 
   /** Makes runs of the finished batches, or with {@code isWaiting} of all. */

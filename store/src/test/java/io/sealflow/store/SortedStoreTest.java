@@ -223,6 +223,22 @@ class SortedStoreTest {
   }
 
   @Test
+  void inheritedRunsPauseOnlyAnOwnerThatAddsMore() {
+    Disk parentDisk = disk.openDirectory("parent");
+    SortedStore parent = createStore(parentDisk);
+    writeNumbers(parent, 0, 100, (byte) 1);
+    SortedStore child = createDeferringStore(disk.openDirectory("child"));
+    for (int count = 0; count <= CompactionPolicy.BACKLOG_RUN_COUNT; count++) {
+      child.inheritFiles(parent.createManifest(), parentDisk, HashRange.ALL);
+    }
+    assertTrue(child.compactSlice());
+    assertFalse(child.isBacklogged());
+    assertTrue(child.defersOptionalWrites());
+    writeNumbers(child, 100, 200, (byte) 1);
+    assertTrue(child.isBacklogged());
+  }
+
+  @Test
   void listedFileOutlivesItsCompaction() {
     RunDirectory directory = new RunDirectory(disk, _ -> true);
     SortedStore store = new SortedStore(directory, 0, 4096);
