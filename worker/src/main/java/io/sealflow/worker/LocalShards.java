@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
@@ -10,6 +11,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Topology;
@@ -26,6 +28,7 @@ import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,8 +134,13 @@ final class LocalShards {
     for (ShardId id : List.copyOf(hosts.keySet())) {
       if (!isActive(id)) {
         ShardHost host = Objects.requireNonNull(hosts.remove(id));
+        boolean retainsState = hasSuccessorWithSameKeys(id);
+        RetainedState retained = retainsState ? host.retainState() : RetainedState.NONE;
         host.close();
         openFinishedShard(id, host.getStore(), host.getReport().getCommittedOffsets());
+        if (retainsState) {
+          getFinalCheckpoint(id).offerState(retained);
+        }
       }
     }
     hosts.values().forEach(ShardHost::onHandoverChange);
@@ -146,6 +154,25 @@ final class LocalShards {
               }
               return isRetired;
             });
+  }
+
+  private boolean hasSuccessorWithSameKeys(ShardId id) {
+    PipelineVersions versions = metadata.getVersions();
+    ShardContext ended = createContext(id);
+    return getState(id) == PipelineVersion.State.HANDOVER
+        && versions.getActive().stages().stream()
+            .filter(stage -> stage != id.stage())
+            .mapToObj(versions::getShards)
+            .anyMatch(
+                shards ->
+                    shards.getLatestShards().size() == ended.getKeyRange().shardCount()
+                        && !Collections.disjoint(
+                            shards.stage().components(), ended.getStage().components()));
+  }
+
+  /** Returns the heap of the state of ended shards that their successors have yet to take. */
+  long getRetainedBytes() {
+    return finalCheckpoints.values().stream().mapToLong(FinalCheckpoint::getRetainedBytes).sum();
   }
 
   /** Starts and ends replicas; {@code pipeline} is that of the active version. */

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
@@ -152,6 +153,15 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   CheckpointStore getStore() {
     return store;
+  }
+
+  /** Returns the tables that equal the stored checkpoint. Only {@link #close} may follow. */
+  RetainedState retainState() {
+    return state instanceof Running running
+            && running.replica().isAtBoundary()
+            && running.checkpointer().isCheckpointCurrent(List.of())
+        ? running.replica().getEngine().retainState()
+        : RetainedState.NONE;
   }
 
   void close() {
@@ -332,7 +342,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private boolean processInput(Running running) {
     ShardReplica replica = running.replica();
-
     boolean hasWorked =
         (replica.isAtBoundary() && running.checkpointer().onBoundary())
             || replica.processInput()
@@ -364,7 +373,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startReplica() {
-
     Manifest manifest = store.getManifest();
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
@@ -585,7 +593,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             cause == null ? poisonRecords::getStop : poisonRecords::getExceptionStop);
     // The engine may be on the call stack.
     if (replica != null) {
-
       context.node().loop().execute(() -> runGuarded(replica::stop));
     }
   }

@@ -158,7 +158,8 @@ public final class LocalPipeline {
   /**
    * Drains this pipeline and returns its successor, which runs {@code next} from the state of the
    * components that {@code starts} restores. Each new replica takes each old shard from a random
-   * replica. The successor's sinks start with this pipeline's rows.
+   * replica, and the last one takes its tables in memory. The successor's sinks start with this
+   * pipeline's rows.
    */
   public LocalPipeline replace(CompiledPipeline next, Map<String, ComponentStart> starts)
       throws IOException {
@@ -175,13 +176,14 @@ public final class LocalPipeline {
       for (LocalReplica replica : shard.replicas()) {
         List<InheritedState.Snapshot> snapshots = new ArrayList<>();
         for (Shard old : shards) {
-          if (!Collections.disjoint(old.stage().components(), shard.stage().components())
-              && old.keys().overlaps(shard.keys())) {
+          List<Shard> readers = successor.findSuccessors(old);
+          if (readers.contains(shard)) {
+            boolean isLastReader = replica.equals(readers.getLast().replicas().getLast());
             List<String> settled = ComponentStart.findSettled(old.stage().components(), starts);
             snapshots.add(
                 old.replicas()
                     .get(random.nextInt(old.replicas().size()))
-                    .writeSnapshot(Set.copyOf(settled)));
+                    .writeSnapshot(Set.copyOf(settled), isLastReader));
           }
         }
         Collections.shuffle(snapshots, random);
@@ -189,9 +191,18 @@ public final class LocalPipeline {
             .getEngine()
             .restoreSections(new InheritedState(snapshots, restoredComponents, closedSources))
             .complete();
+        snapshots.forEach(snapshot -> snapshot.retained().close());
       }
     }
     return successor;
+  }
+
+  private List<Shard> findSuccessors(Shard old) {
+    return shards.stream()
+        .filter(
+            shard -> !Collections.disjoint(old.stage().components(), shard.stage().components()))
+        .filter(shard -> old.keys().overlaps(shard.keys()))
+        .toList();
   }
 
   /** Ends the stream of every source that has a seal, and drains the pipeline. */

@@ -7,6 +7,7 @@ import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
@@ -107,7 +108,9 @@ final class LocalReplica {
     }
   }
 
-  InheritedState.Snapshot writeSnapshot(Set<String> settledComponents) throws IOException {
+  /** With {@code retainsState}, the engine hands over its tables and cannot be used again. */
+  InheritedState.Snapshot writeSnapshot(Set<String> settledComponents, boolean retainsState)
+      throws IOException {
     if (pendingRestart != null) {
       finishRestart(pendingRestart, false);
     }
@@ -117,7 +120,11 @@ final class LocalReplica {
     }
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
-    return new InheritedState.Snapshot(openInput(snapshot), directory);
+    return new InheritedState.Snapshot(
+        openInput(snapshot),
+        directory,
+        () -> {},
+        retainsState ? engine.retainState() : RetainedState.NONE);
   }
 
   /**

@@ -13,6 +13,7 @@ import io.sealflow.engine.snapshot.Section;
 import io.sealflow.engine.snapshot.SnapshotFormat;
 import io.sealflow.engine.snapshot.StoredTable;
 import io.sealflow.operators.state.BlockRestorer;
+import io.sealflow.operators.state.DetachedTable;
 import io.sealflow.operators.state.FieldCopier;
 import io.sealflow.operators.state.FileRestorer;
 import io.sealflow.operators.state.NamedTable;
@@ -23,6 +24,7 @@ import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
@@ -59,11 +61,17 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
       Disk spillDirectory,
       FileRestorer.Mode mode,
       Predicate<String> isRestored,
-      UnaryOperator<Batch> convertRows) {
+      UnaryOperator<Batch> convertRows,
+      RetainedState retained) {
     /** Returns the origin of a snapshot that a replica of this shard has written. */
     static Origin ofOwnShard(ShardRange keys, Disk spillDirectory, Predicate<String> isRestored) {
       return new Origin(
-          keys, spillDirectory, FileRestorer.Mode.OWN, isRestored, UnaryOperator.identity());
+          keys,
+          spillDirectory,
+          FileRestorer.Mode.OWN,
+          isRestored,
+          UnaryOperator.identity(),
+          RetainedState.NONE);
     }
 
     /** Returns whether the spill files are this engine's own. */
@@ -146,6 +154,7 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
         (target, own) ->
             restorers.add(
                 new BlockRestorer(own, requireNonNull(filters.get(target.table)), sizeRatio)));
+    attachRetainedTable(stored, restorers);
     TableFiles files = stored.files();
     return new SnapshotFormat.TableReader(
         files == null
@@ -159,6 +168,20 @@ final class SectionRestorer implements SnapshotFormat.SnapshotReader {
             restorer.restoreBlock(block);
           }
         });
+  }
+
+  /** Clears {@code restorers} if the table of the only one takes the state in memory instead. */
+  private void attachRetainedTable(StoredTable stored, List<BlockRestorer> restorers) {
+    if (!restorers.isEmpty()
+        && origin.keys().equals(keys)
+        && origin.retained() instanceof RetainedTables retained) {
+      DetachedTable detached = retained.takeTable(stored);
+      if (detached != null
+          && restorers.size() == 1
+          && detached.tryAttach(restorers.getFirst(), origin.spillDirectory())) {
+        restorers.clear();
+      }
+    }
   }
 
   @Override

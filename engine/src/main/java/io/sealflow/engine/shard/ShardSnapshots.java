@@ -14,6 +14,7 @@ import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StreamGraph;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.engine.InheritedState;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
@@ -100,6 +101,10 @@ final class ShardSnapshots {
         output);
   }
 
+  RetainedState retainState() {
+    return new RetainedTables(runners, cache.openReservation());
+  }
+
   void onStep() {
     awaitsFirstStep = false;
   }
@@ -149,7 +154,8 @@ final class ShardSnapshots {
                       inherited::isRestored,
                       hasNegativeZeroKeys
                           ? ZeroKeyMerger::normalizeZeros
-                          : UnaryOperator.identity());
+                          : UnaryOperator.identity(),
+                      snapshot.retained());
               return SnapshotFormat.readInheritedContents(
                       snapshot.input(), version, createRestorer(origin))
                   .onCorruption(snapshot.onCorruption());

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Inserts the partitions of stored blocks into one table, for the components that share it. */
@@ -52,6 +53,17 @@ public final class BlockRestorer {
 
   List<FieldCopier> getCopiers() {
     return copiers;
+  }
+
+  /** Returns whether the stored table has the components and the fields of the table. */
+  boolean isIdentity() {
+    List<NamedTable> sharers = table.getStoredPartitions().sharers;
+    List<NamedTable.Description> descriptions = NamedTable.describeSharers(sharers);
+    return copiers.size() == sharers.size()
+        && IntStream.range(0, copiers.size())
+            .allMatch(
+                index ->
+                    copiers.get(index).isIdentity(sharers.get(index), descriptions.get(index)));
   }
 
   /** Makes each following row replace what its components have in the partition with its key. */
@@ -118,7 +130,7 @@ public final class BlockRestorer {
       // Loads the partitions that another stored table has restored, and that were evicted since.
       table.find(block.keys());
     }
-    Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
+    Slots slots = insertKeys(block.keys(), expectedWindowSize);
     for (FieldCopier copier : copiers) {
       copier.copyFields(block, slots, arena);
     }
@@ -128,7 +140,7 @@ public final class BlockRestorer {
     if (block.keys().rowCount() == 0) {
       return;
     }
-    Slots slots = table.insertRestoredKeys(block.keys(), expectedWindowSize);
+    Slots slots = insertKeys(block.keys(), expectedWindowSize);
     copiers.forEach(copier -> copier.copyFields(block, slots, arena));
     long[] isStored = block.words().columns().getLast().values();
     SlotStore store = table.getStore();
@@ -136,6 +148,36 @@ public final class BlockRestorer {
       store.flags.setFlags(slots.slots[row], (int) isStored[row] * CacheFlags.STORED);
       table.countUncached(store.getOwner(slots.slots[row]), -isStored[row]);
     }
+  }
+
+  /**
+   * As {@link PartitionTable#findOrInsert}, for keys that are mostly absent, for which the search
+   * for candidates would be in vain. It loads no stored partition.
+   *
+   * @param expectedWindowSize the partitions to reserve if the window is new
+   */
+  private Slots insertKeys(Batch keys, int expectedWindowSize) {
+    int rowCount = keys.rowCount();
+    EncodedKeys encoded = table.encodeKeys(keys);
+    long[] hashes = encoded.hashes();
+    Batch windowValues = keys.project(table.getWindowColumns());
+    EncodedKeys windowWords = EncodedKeys.encode(table.getWindowFields(), windowValues, hashes);
+    // The stored table may have had fewer window fields, or coalesced its windows.
+    boolean isOneWindow = windowWords.isConstant(rowCount);
+    WindowTable window = table.getWindow(windowValues, 0, true);
+    window.reservePartitions(table.isCoalescing() || !isOneWindow ? 0 : expectedWindowSize);
+    table.accessWindow(window, rowCount);
+    encoded.computeHashes(rowCount);
+    window.prefetchBuckets(hashes, rowCount);
+    int[] slots = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      if (!isOneWindow && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
+        window = table.getWindow(windowValues, row, true);
+        table.accessWindow(window, 0);
+      }
+      slots[row] = window.findSlot(encoded, row, hashes[row], true);
+    }
+    return new Slots(table.getStore(), slots);
   }
 
   /** Returns the rows in which a restored component has a partition, or null if all are such. */

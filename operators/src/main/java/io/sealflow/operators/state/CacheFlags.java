@@ -37,6 +37,9 @@ final class CacheFlags {
   /** The slots that are {@link #CLEAN}. */
   long cleanCount;
 
+  /** Whether a {@link TableSnapshot} has started, and no slot has been accessed since. */
+  boolean matchesSnapshot;
+
   private byte[] flags = {};
 
   /** Returns the heap that has grown with the table. */
@@ -64,6 +67,22 @@ final class CacheFlags {
 
   boolean hasFlag(int slot, int flag) {
     return (getFlags(slot) & flag) != 0;
+  }
+
+  /** As {@link SlotStore#findLiveSlots}, but omits the clean slots, and reads no page for them. */
+  int findDirtySlots(SlotStore store, int page, int from, int to, int[] slots, int oldCount) {
+    if (cleanCount == 0) {
+      return store.findLiveSlots(page, from, to, 0, slots, oldCount);
+    }
+    int count = oldCount;
+    int firstSlot = page << store.pageShift;
+    int endSlot = firstSlot + Math.min(store.getPageSlotCount(page), to);
+    for (int slot = firstSlot + from; slot < endSlot; slot++) {
+      if (!hasFlag(slot, CLEAN) && store.isLive(slot)) {
+        slots[count++] = slot;
+      }
+    }
+    return count;
   }
 
   int getFlags(int slot) {
@@ -100,6 +119,7 @@ final class CacheFlags {
 
   /** Operators write to slots directly, so each access counts as a change. */
   void recordAccess(int[] slots, int count) {
+    matchesSnapshot = false;
     byte[] bytes = flags;
     long cleanBits = 0;
     for (int index = 0; bytes.length > 0 && index < count; index++) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,18 +70,10 @@ public final class FileRestorer {
   }
 
   private boolean hasTargetFormat() {
-    List<FieldCopier> copiers = blocks.getCopiers();
-    List<NamedTable.Description> descriptions = NamedTable.describeSharers(target.sharers);
     return files.windowFields().equals(target.getWindowFields())
         && files.hashFields().equals(target.shardKey.fields())
         && files.wordCount() == target.slotCodec.getWordCount()
-        && copiers.size() == descriptions.size()
-        && IntStream.range(0, copiers.size())
-            .allMatch(
-                index ->
-                    copiers
-                        .get(index)
-                        .isIdentity(target.sharers.get(index), descriptions.get(index)));
+        && blocks.isIdentity();
   }
 
   private SlicedIo adoptFiles(Mode mode) {

@@ -390,6 +390,7 @@ public final class PartitionTable {
   }
 
   EncodedKeys encodeKeyValues(Batch keyValues) {
+    reserveRows(keyValues.rowCount());
     return EncodedKeys.encode(store.format.keyFields(), keyValues, hashes);
   }
 
@@ -418,6 +419,10 @@ public final class PartitionTable {
     return windowColumns.clone();
   }
 
+  List<Field> getWindowFields() {
+    return windowFields;
+  }
+
   /** The table must belong to a {@link StateCache}. */
   StoredPartitions getStoredPartitions() {
     return Objects.requireNonNull(store.stored);
@@ -439,34 +444,23 @@ public final class PartitionTable {
     return store;
   }
 
-  /**
-   * As {@link #findOrInsert}, for keys that are mostly absent, for which the search for candidates
-   * would be in vain. It loads no stored partition.
-   *
-   * @param expectedWindowSize the partitions to reserve if the window is new
-   */
-  Slots insertRestoredKeys(Batch keys, int expectedWindowSize) {
-    int rowCount = keys.rowCount();
-    reserveRows(rowCount);
-    Batch windowValues = keys.project(windowColumns);
-    EncodedKeys windowWords = EncodedKeys.encode(windowFields, windowValues, hashes);
-    // The stored table may have had fewer window fields, or coalesced its windows.
-    boolean isOneWindow = windowWords.isConstant(rowCount);
-    WindowTable window = getWindow(windowValues, 0, true);
-    window.reservePartitions(windows.isCoalescing() || !isOneWindow ? 0 : expectedWindowSize);
-    accessCount += rowCount;
-    EncodedKeys encoded = encodeKeys(keys);
-    encoded.computeHashes(rowCount);
-    window.prefetchBuckets(hashes, rowCount);
-    int[] slots = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      if (!isOneWindow && row > 0 && !windowWords.haveEqualWords(row - 1, row)) {
-        window = getWindow(windowValues, row, true);
-      }
-      window.lastAccessCount = accessCount;
-      slots[row] = window.findSlot(encoded, row, hashes[row], true);
-    }
-    return new Slots(store, slots);
+  /** Exchanges all partitions with {@code other}, whose slots have the same format. */
+  void swapPartitions(PartitionTable other) {
+    WindowIndex ownWindows = windows;
+    SlotStore ownStore = store;
+    setPartitions(other.windows, other.store);
+    other.setPartitions(ownWindows, ownStore);
+  }
+
+  private void setPartitions(WindowIndex newWindows, SlotStore newStore) {
+    windows = newWindows;
+    store = newStore;
+    finder = new SlotFinder(this, store);
+    absentWindow = new WindowTable(Batch.of(1), store);
+    windows.getTables().forEach(WindowTable::resetDerivedState);
+    uncachedOpenCount =
+        windows.getTables().stream().mapToLong(window -> window.uncachedCount).sum();
+    retainedBytes = 0;
   }
 
   /** Replaces windows and renumbers slots: no close, visit or {@link Slots} may be in use. */

@@ -72,6 +72,7 @@ public final class StateCache implements AutoCloseable {
   private final List<SortedStore> stores = new ArrayList<>();
 
   private boolean isHandoverPending;
+  private boolean isFlushing;
 
   /** The rest of a pass that writes all dirty partitions before a handover. */
   private final Queue<BooleanSupplier> handoverWrites = new ArrayDeque<>();
@@ -283,7 +284,13 @@ public final class StateCache implements AutoCloseable {
       isHandoverPending = isPending;
       handoverWrites.clear();
       maxDirtyBytes = 0;
+      isFlushing = isPending;
     }
+  }
+
+  /** See {@link io.sealflow.protocol.engine.StageEngine#isFlushing}. */
+  public boolean isFlushing() {
+    return isFlushing;
   }
 
   /** Returns the heap of the partitions that a snapshot would write. */
@@ -298,8 +305,8 @@ public final class StateCache implements AutoCloseable {
 
   /** A pass leaves the active partitions dirty, so the next one waits until more than those are. */
   private boolean writeHandoverSlice() {
-    stores.forEach(SortedStore::installFinishedWrites);
-    if (isBacklogged()) {
+    stores.forEach(SortedStore::compactUrgentSlice);
+    if (matchesAnyStore(SortedStore::defersOptionalWrites)) {
       return false;
     }
     if (handoverWrites.isEmpty() && estimateDirtyBytes() > maxDirtyBytes) {
@@ -308,13 +315,20 @@ public final class StateCache implements AutoCloseable {
               stored -> handoverWrites.add(new TableEvictor(stored).writePartitions(_ -> true)));
     }
     if (handoverWrites.isEmpty()) {
+      isFlushing = false;
       return false;
     }
     if (handoverWrites.element().getAsBoolean()) {
       handoverWrites.remove();
+      isFlushing &= !handoverWrites.isEmpty();
       maxDirtyBytes = 2 * estimateDirtyBytes() + MIN_INCREMENTAL_TABLE_BYTES;
     }
     return true;
+  }
+
+  /** Returns a reservation for tables that have been {@link DetachedTable detached}. */
+  public MemoryReservation openReservation() {
+    return reservation.getPool().openReservation();
   }
 
   /** Returns the names of the files that the tables refer to. */

@@ -87,7 +87,7 @@ final class StoredPartitions {
     attachSlots();
   }
 
-  /** Makes the table's new, empty slots the cache. */
+  /** Makes the table's new slots the cache. */
   void attachSlots() {
     flags = table.getStore().flags;
     slotCodec = new SlotCodec(sharers);
@@ -268,9 +268,7 @@ final class StoredPartitions {
   }
 
   List<String> getWindowFields() {
-    return Arrays.stream(table.getWindowColumns())
-        .mapToObj(column -> table.getFields().get(column).name())
-        .toList();
+    return table.getWindowFields().stream().map(Field::name).toList();
   }
 
   /** Returns null if no partition is on disk. */

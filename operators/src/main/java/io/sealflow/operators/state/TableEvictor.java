@@ -107,7 +107,7 @@ final class TableEvictor {
           WindowTable window = windows.element();
           int end = Math.min(window.getCapacity(), position + AGED_SLOTS_PER_SLICE);
           if (position < end) {
-            writeDueSlots(window, window.getLiveSlots(position, end, 0), isDue);
+            writeDueSlots(window, window.getDirtySlots(position, end), isDue);
             count += end - position;
             position = end;
           } else {
@@ -124,7 +124,7 @@ final class TableEvictor {
   private void writeDueSlots(WindowTable window, int[] slots, IntPredicate isDue) {
     int dueCount = 0;
     for (int slot : slots) {
-      if (!flags.hasFlag(slot, CacheFlags.CLEAN) && isDue.test(slot)) {
+      if (isDue.test(slot)) {
         slots[dueCount++] = slot;
       }
     }

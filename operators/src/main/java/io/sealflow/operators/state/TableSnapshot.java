@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableSnapshot implements AutoCloseable {
 
+  /** Bounds the search for the dirty slots of one block to a fraction of a millisecond. */
+  private static final int MAX_SCANNED_SLOT_COUNT = 1 << 17;
+
   /** Receives the encoded blocks. It must not access the table. */
   public interface BlockSink {
     void writeBlock(byte[] block) throws IOException;
@@ -60,6 +63,7 @@ public final class TableSnapshot implements AutoCloseable {
       scans.put(window, new WindowScan(window.getPagesByLane()));
     }
     store.snapshot = this;
+    store.flags.matchesSnapshot = true;
   }
 
   /** Returns null if the blocks have all partitions. */
@@ -172,12 +176,17 @@ public final class TableSnapshot implements AutoCloseable {
 
   /** Writes one block of the next pages; returns true if no slot of the window is pending. */
   private boolean continueScan(WindowTable window, WindowScan scan) throws IOException {
-    int pageCount = Math.min(blockSlotCount >> store.pageShift, scan.pages.length - scan.nextIndex);
-    int[] slots = new int[(pageCount << store.pageShift) + 1];
+    int pageSlotCount = store.slotMask + 1;
+    int maxPageCount =
+        Math.min(MAX_SCANNED_SLOT_COUNT >> store.pageShift, scan.pages.length - scan.nextIndex);
+    int[] slots =
+        new int[(int) Math.min(blockSlotCount, (long) maxPageCount << store.pageShift) + 1];
+    int pageCount = 0;
     int liveCount = 0;
-    for (int index = scan.nextIndex; index < scan.nextIndex + pageCount; index++) {
+    while (pageCount < maxPageCount && liveCount + pageSlotCount <= blockSlotCount) {
       liveCount =
-          store.findLiveSlots(scan.pages[index], 0, store.slotMask + 1, 0, slots, liveCount);
+          store.flags.findDirtySlots(
+              store, scan.pages[scan.nextIndex + pageCount++], 0, pageSlotCount, slots, liveCount);
     }
     int count = 0;
     for (int index = 0; index < liveCount; index++) {

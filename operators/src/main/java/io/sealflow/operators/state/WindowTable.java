@@ -387,6 +387,24 @@ final class WindowTable {
     return Arrays.copyOf(slots, count);
   }
 
+  /** As {@link #getLiveSlots(int, int, long)}, but omits the clean slots. */
+  int[] getDirtySlots(int from, int to) {
+    int[] slots = new int[Math.min(liveCount, to - from) + 1];
+    int count = 0;
+    for (int position = from; position < to; position = (position | store.slotMask) + 1) {
+      int end = Math.min(store.slotMask + 1, to - (position & ~store.slotMask));
+      count =
+          store.flags.findDirtySlots(
+              store,
+              pages[position >>> store.pageShift],
+              position & store.slotMask,
+              end,
+              slots,
+              count);
+    }
+    return Arrays.copyOf(slots, count);
+  }
+
   /**
    * Returns the distinct live ones of {@code slots} whose header has none of {@code excludedFlags}.
    */
@@ -402,6 +420,14 @@ final class WindowTable {
       }
     }
     return Arrays.copyOf(sorted, count);
+  }
+
+  /** Drops what the operators have derived from the partitions. A restored window lacks it too. */
+  void resetDerivedState() {
+    isFinished = false;
+    isRetained = false;
+    sealKeyIndexes = null;
+    lastAccessCount = 0;
   }
 
   /** Returns the index of {@code owner}. It is a new one after the slots have been renumbered. */

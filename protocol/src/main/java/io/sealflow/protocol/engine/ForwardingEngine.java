@@ -103,6 +103,16 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public RetainedState retainState() {
+    return engine.retainState();
+  }
+
+  @Override
+  public boolean isFlushing() {
+    return engine.isFlushing();
+  }
+
+  @Override
   public long getDirtyBytes() {
     return engine.getDirtyBytes();
   }

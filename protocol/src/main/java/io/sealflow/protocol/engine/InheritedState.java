@@ -44,10 +44,12 @@ public record InheritedState(
    *
    * @param input supports {@code mark} and {@code reset}
    * @param onCorruption runs, on any thread, if one of these files is corrupt
+   * @param retained from the engine that wrote the snapshot
    */
-  public record Snapshot(DataInputStream input, Disk spillDirectory, Runnable onCorruption) {
+  public record Snapshot(
+      DataInputStream input, Disk spillDirectory, Runnable onCorruption, RetainedState retained) {
     public Snapshot(DataInputStream input, Disk spillDirectory) {
-      this(input, spillDirectory, () -> {});
+      this(input, spillDirectory, () -> {}, RetainedState.NONE);
     }
   }
 }

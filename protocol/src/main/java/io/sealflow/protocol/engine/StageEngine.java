@@ -131,6 +131,15 @@ public interface StageEngine extends AutoCloseable {
    */
   SlicedIo decodeState(DataInput input, Set<String> components) throws IOException;
 
+  /**
+   * Detaches the tables that equal the last snapshot, for {@link #restoreSections} of another
+   * engine. No row or step may have followed that snapshot, and only {@link #close} may follow
+   * this.
+   */
+  default RetainedState retainState() {
+    return RetainedState.NONE;
+  }
+
   /** Returns the names of the spill files that the current state refers to. */
   List<String> getSpillFiles();
 
@@ -147,6 +156,14 @@ public interface StageEngine extends AutoCloseable {
    * replaces those only if it must. A successor can then copy them ahead of a small last snapshot.
    */
   default void setHandoverPending(boolean isPending) {}
+
+  /**
+   * Returns whether the first pass over the changed state since {@link #setHandoverPending} is
+   * unfinished.
+   */
+  default boolean isFlushing() {
+    return false;
+  }
 
   /** Returns an estimate of the heap of the state that is in no spill file. */
   default long getDirtyBytes() {

@@ -1,6 +1,7 @@
 package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.InheritedState;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.metadata.Handover;
@@ -33,12 +34,17 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   /** The node whose files are staged is asked for about 0.5 s before another. */
   private static final int STAGED_SOURCE_REQUEST_COUNT = 3;
 
+  /** About 10 s, after which no successor on this node is likely to take the retained state. */
+  private static final int MAX_RETENTION_TICKS = 60;
+
   private final ShardContext context;
   private final CheckpointStore store;
   private final CheckpointServer server;
   private final Runnable onAvailable;
   private final @Nullable Integer stagedSourceNode;
   private @Nullable CheckpointDownload download;
+  private RetainedState retained = RetainedState.NONE;
+  private int retentionTickCount;
   private boolean isLoaded;
   private boolean isRequested;
 
@@ -65,6 +71,22 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
     }
   }
 
+  /**
+   * Offers {@code state} to the successors. It must equal the checkpoint that the store had at the
+   * start.
+   */
+  public void offerState(RetainedState state) {
+    if (isLoaded && isUsable(store.getManifest())) {
+      retained = state;
+    } else {
+      state.close();
+    }
+  }
+
+  public long getRetainedBytes() {
+    return retained.getHeapBytes();
+  }
+
   /** Returns whether the checkpoint is on this node; starts its download otherwise. */
   public boolean requestCheckpoint() {
     isRequested = true;
@@ -83,7 +105,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
             store,
             input -> {
               consumer.accept(
-                  new InheritedState.Snapshot(input, store.getDirectory(), onCorruption));
+                  new InheritedState.Snapshot(input, store.getDirectory(), onCorruption, retained));
               return SlicedIo.DONE;
             })
         .onCorruption(onCorruption);
@@ -96,6 +118,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   void discardCorruptCopy() {
     if (lastCorruptCopy.get() == copyNumber) {
       copyNumber++;
+      retained.close();
       server.releaseFiles();
       store.deleteCheckpoint();
     }
@@ -121,6 +144,9 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   public void onTick() {
     server.onTick(false);
+    if (++retentionTickCount == MAX_RETENTION_TICKS) {
+      retained.close();
+    }
     if (download != null) {
       download.onTick();
     }
@@ -128,6 +154,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
 
   /** Deletes the files, which no shard needs any more. */
   public void delete() {
+    retained.close();
     server.releaseFiles();
     store.deleteCheckpoint();
     if (download != null) {
