@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       ClusterUrlCommand.class,
       ClusterBackupCommand.class,
       ClusterDrainCommand.class,
+      ClusterUpgradeCommand.class,
       ClusterAcceptLossCommand.class,
       ClusterAcceptCursorsCommand.class,
       ClusterSkipRecordCommand.class,

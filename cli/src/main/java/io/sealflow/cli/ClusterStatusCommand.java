@@ -14,6 +14,7 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Spec;
         "Lists the nodes, the rates and lags, and every problem. Exits with 3 if there is one.")
 final class ClusterStatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-16s %-10s %-22s %-11s %6s %8s  %s%n";
+  private static final Duration POLL_DELAY = Duration.ofMillis(250);
 
   @Mixin private final ClusterOptions options = new ClusterOptions();
   @Spec private @Nullable CommandSpec spec;
@@ -53,8 +55,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(names = "--hot-keys", description = "Also print the busiest keys. For administrators.")
   private boolean printsHotKeys;
 
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "First waits this long until there is no problem and every node is live or drained, so"
+              + " that the next node may restart. Exits with 3 otherwise.")
+  private @Nullable Duration waitTimeout;
+
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     if (rankCount < 0) {
       throw new IllegalArgumentException("--top must not be negative, but is " + rankCount);
     }
@@ -70,6 +81,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
       health = new HealthCheck(client).queryHealth();
       archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
+      health = queryHealth(new HealthCheck(client));
     }
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
     health.nodes().forEach(node -> printNode(output, node));
@@ -85,7 +97,24 @@ final class ClusterStatusCommand implements Callable<Integer> {
     ActivityTables.printHistory(output, health.history());
     health.problems().forEach(problem -> output.println(problem.message()));
     output.printf("The cluster is %s.%n", formatConstant(health.getState()));
-    return health.problems().isEmpty() ? ExitStatus.SUCCESS : ExitStatus.CLUSTER_FAILURE;
+    if (waitTimeout != null && health.problems().isEmpty() && !health.toleratesRestart()) {
+      output.println("Not every node is live, so a restart could delay outputs or lose data.");
+    }
+    return (waitTimeout == null ? health.problems().isEmpty() : health.toleratesRestart())
+        ? ExitStatus.SUCCESS
+        : ExitStatus.CLUSTER_FAILURE;
+  }
+
+  private ClusterHealth queryHealth(HealthCheck check) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    ClusterHealth health = check.queryHealth();
+    while (waitTimeout != null
+        && !health.toleratesRestart()
+        && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(waitTimeout) < 0) {
+      Thread.sleep(POLL_DELAY);
+      health = check.queryHealth();
+    }
+    return health;
   }
 
   private static void printNode(PrintWriter output, ClusterHealth.Node node) {
@@ -118,6 +147,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 output.printf(
                     "%s is still a controller, and must keep running until %d others vote.%n",
                     node.record().spec().name(), ControllerSet.MIN_REMAINING_COUNT));
+    if (status.getHighestLevel() > status.featureLevel()) {
+      output.println(ClusterUpgradeCommand.describeProgress(status));
+    }
     Deployment deployment = status.deployment();
     output.println(
         deployment == null

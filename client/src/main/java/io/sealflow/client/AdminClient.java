@@ -31,6 +31,7 @@ import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
+import io.sealflow.protocol.control.UpgradeRequests;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.id.LogPosition;
@@ -47,6 +48,7 @@ import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +71,7 @@ public final class AdminClient {
   private static final Duration NODE_POLL_TIMEOUT = Duration.ofMillis(500);
 
   private final EventLoop loop;
+  private final Network network;
   private final Supplier<ControllerClient> controllers;
   private final NodeStatusQueries nodeQueries;
 
@@ -80,6 +83,7 @@ public final class AdminClient {
   /** Creates a client that calls {@code controllers} on the event loop only. */
   AdminClient(EventLoop loop, Network network, Supplier<ControllerClient> controllers) {
     this.loop = loop;
+    this.network = network;
     this.controllers = controllers;
     nodeQueries = new NodeStatusQueries(loop, network);
   }
@@ -90,12 +94,33 @@ public final class AdminClient {
    */
   public CompletableFuture<Done> deploy(Bundle bundle, Topology topology) {
     List<BundleChunk> chunks = BundleEncoding.createChunks(bundle);
-    CompletableFuture<Done> uploads = CompletableFuture.completedFuture(new Done());
+    CompletableFuture<Done> uploads = requireHighestLevel();
     for (BundleChunk chunk : chunks) {
       uploads = uploads.thenCompose(done -> sendCall(new UploadChunk(chunk)));
     }
     Deployment deployment = new Deployment(topology, chunks.get(0).fingerprint(), chunks.size());
     return uploads.thenCompose(done -> sendCall(new Deploy(deployment)));
+  }
+
+  /** Fails during a rolling upgrade, because earlier nodes may misread a plan of this release. */
+  CompletableFuture<Done> requireHighestLevel() {
+    int level = SoftwareRelease.CURRENT.maxLevel();
+    if (network.getFeatureLevel() >= level) {
+      return CompletableFuture.completedFuture(new Done());
+    }
+    return getStatus()
+        .thenApply(
+            status -> {
+              if (status.featureLevel() < level) {
+                throw new ControlException(
+                    ControlException.Code.CONFLICT,
+                    ("a pipeline of release %s needs the feature level %d, but the cluster has %d."
+                            + " Use the earlier release, or run 'sealflow cluster upgrade --finish' first")
+                        .formatted(
+                            SoftwareRelease.CURRENT.version(), level, status.featureLevel()));
+              }
+              return new Done();
+            });
   }
 
   /** Downloads the bundle of {@code deployment}, which {@link #getStatus} returns. */
@@ -283,6 +308,14 @@ public final class AdminClient {
   /** Starts or cancels the move of all replicas off the node named {@code node}. */
   public CompletableFuture<Done> setDraining(String node, boolean draining) {
     return sendCall(new SetDraining(node, draining));
+  }
+
+  /**
+   * Finishes a rolling upgrade, and disconnects the clients that lack {@code level}. Fails with
+   * CONFLICT unless all nodes are live and support it.
+   */
+  public CompletableFuture<Done> raiseFeatureLevel(int level) {
+    return sendCall(new UpgradeRequests.RaiseFeatureLevel(level));
   }
 
   /** Returns, for each node whose journal is full, what fills it and the remedy. */

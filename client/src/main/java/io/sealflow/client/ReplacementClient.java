@@ -113,7 +113,10 @@ public final class ReplacementClient {
     Deployment planned =
         new Deployment(change.topology, chunks.get(0).fingerprint(), chunks.size());
     CompletableFuture<Long> ids =
-        CompletableFuture.supplyAsync(() -> loop.getRandom().nextLong(), loop);
+        client
+            .getAdminClient()
+            .requireHighestLevel()
+            .thenApplyAsync(done -> loop.getRandom().nextLong(), loop);
     for (BundleChunk chunk : chunks) {
       ids =
           ids.thenCompose(

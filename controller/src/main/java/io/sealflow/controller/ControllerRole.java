@@ -8,6 +8,7 @@ import io.sealflow.controller.archive.ArchiveService;
 import io.sealflow.controller.archive.RestoreCoordinator;
 import io.sealflow.controller.cluster.ControllerSetService;
 import io.sealflow.controller.cluster.Deployer;
+import io.sealflow.controller.cluster.FeatureLevelService;
 import io.sealflow.controller.cluster.NodeRegistry;
 import io.sealflow.controller.cluster.RevocationService;
 import io.sealflow.controller.cluster.StallService;
@@ -150,6 +151,11 @@ public final class ControllerRole implements AutoCloseable {
     return term != null;
   }
 
+  /** Starts to pass the leadership on. Returns false if this one does not lead, or cannot. */
+  public boolean transferLeadership() {
+    return consensus.transferLeadership();
+  }
+
   @Override
   public void close() {
     consensus.close();
@@ -210,7 +216,9 @@ public final class ControllerRole implements AutoCloseable {
         new ReplacementService(leader, deployer, shardReports, activator);
     new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator, shardReports);
     new ReshardingCoordinator(leader, membership.getLogCloser(), placer);
-    RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership);
+    new FeatureLevelService(leader)
+        .runAtHighestLevel(
+            () -> RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership));
     new VersionRetirer(leader, shardReports);
     releasedEnds = new ReleasedRecordEnds(leader.getMetadata(), feeds);
     Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);

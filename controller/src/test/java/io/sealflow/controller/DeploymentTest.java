@@ -23,6 +23,7 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
@@ -100,7 +101,14 @@ class DeploymentTest {
                 cluster.call(
                     Principal.Role.ADMIN,
                     new NodeMessages.RegisterNode(
-                        cluster.specs.get(3), DiskIdentity.EMPTY, List.of(), List.of(), 0, 1, 0)))
+                        cluster.specs.get(3),
+                        DiskIdentity.EMPTY,
+                        List.of(),
+                        List.of(),
+                        0,
+                        1,
+                        0,
+                        SoftwareRelease.CURRENT)))
         .hasMessageContaining("the role ADMIN may not call RegisterNode");
   }
 
@@ -114,7 +122,14 @@ class DeploymentTest {
     cluster.call(
         Principal.Role.NODE,
         new NodeMessages.RegisterNode(
-            cluster.specs.get(4), DiskIdentity.EMPTY, List.of(), List.of(), 0, first, 0));
+            cluster.specs.get(4),
+            DiskIdentity.EMPTY,
+            List.of(),
+            List.of(),
+            0,
+            first,
+            0,
+            SoftwareRelease.CURRENT));
     assertThat(cluster.getMetadata().getNode(4).incarnation())
         .isEqualTo(cluster.simulation.getNode(4).getContext().incarnation());
   }
@@ -133,7 +148,14 @@ class DeploymentTest {
         cluster.call(
             Principal.Role.NODE,
             new NodeMessages.RegisterNode(
-                cluster.specs.get(1), disk, List.of(), List.of(), 0, 1, 0));
+                cluster.specs.get(1),
+                disk,
+                List.of(),
+                List.of(),
+                0,
+                1,
+                0,
+                SoftwareRelease.CURRENT));
 
     assertThat(registration.refusal()).isNull();
   }

@@ -146,6 +146,15 @@ final class DataDirectory {
     }
   }
 
+  /** Makes the owning process end without a handover, as when the whole cluster stops. */
+  void clearReady() {
+    try {
+      Files.deleteIfExists(path.resolve(READY_FILE));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
   /** Records that the owning process has joined the cluster. */
   void markReady() {
     try {

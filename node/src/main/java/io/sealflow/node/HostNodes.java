@@ -60,7 +60,10 @@ public final class HostNodes {
     return NodeSettings.parse(cluster).getDataDirectory(node).isLocked();
   }
 
-  /** Stops those of {@code nodes} that run on this host, and returns their count. */
+  /**
+   * Stops those of {@code nodes} that run on this host, and returns their count. Unless they are
+   * the whole cluster, they make a {@link GracefulStop}.
+   */
   public static int stopNodes(ClusterFile cluster, List<NodeSpec> nodes) {
     NodeSettings settings = NodeSettings.parse(cluster);
     Map<NodeSpec, ProcessHandle> processes = new LinkedHashMap<>();
@@ -76,6 +79,9 @@ public final class HostNodes {
                 .filter(entry -> isRunning(cluster, entry.getKey()))
                 .map(Map.Entry::getValue)
                 .toList();
+    if (nodes.containsAll(cluster.nodes())) {
+      processes.keySet().forEach(node -> settings.getDataDirectory(node).clearReady());
+    }
     processes.values().forEach(ProcessHandle::destroy);
     if (!Polling.waitUntil(() -> running.get().isEmpty(), EXIT_TIMEOUT)) {
       running.get().forEach(ProcessHandle::destroyForcibly);

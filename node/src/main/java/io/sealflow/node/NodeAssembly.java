@@ -34,6 +34,7 @@ import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.sequencer.SequencerRole;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -169,6 +170,11 @@ public final class NodeAssembly {
   /** Returns whether the controllers have registered this start, and a controller votes again. */
   public boolean isReady() {
     return agent.isReady() && (controller == null || controller.isReady());
+  }
+
+  /** Passes the node's work on, and completes when its process may end. */
+  public CompletableFuture<Void> handOver() {
+    return GracefulStop.handOver(context, agent, controller);
   }
 
   /** A node that is not ready does not know what it should hold. */

@@ -96,10 +96,13 @@ final class NodeProcess {
     return earlierCpuTime.plus(cpuTime);
   }
 
-  /** Sends SIGTERM, so that profilers can write their output. */
+  /** Sends SIGTERM, so that profilers can write their output. The nodes make no handover. */
   synchronized void requestExit() {
     resume();
     if (process != null) {
+      if (isReady()) {
+        nodes.forEach(node -> settings.getDataDirectory(node).clearReady());
+      }
       process.toHandle().destroy();
     }
   }

@@ -44,9 +44,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +129,24 @@ public final class NodeServer {
     for (NodeServer server : servers) {
       server.start(credential);
     }
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(servers), "graceful-stop"));
     Thread.currentThread().join();
+  }
+
+  /** Runs after SIGTERM. The process ends when this returns. */
+  private static void handOver(List<NodeServer> servers) {
+    CompletableFuture.allOf(
+            servers.stream()
+                .filter(server -> server.directory.isReady(ProcessHandle.current().pid()))
+                .map(NodeServer::startHandover)
+                .toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, GracefulStop.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private CompletableFuture<Void> startHandover() {
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(_ -> Objects.requireNonNull(assembly).handOver(), loop);
   }
 
   /** Ends the process at once, so that nothing more is acknowledged after {@code failure}. */

@@ -423,7 +423,7 @@ public final class NettyNetwork implements Network {
             });
   }
 
-  void dispatchFrame(Peer sender, WireReader frame) {
+  void dispatchFrame(RemotePeer sender, WireReader frame) {
     loop.endWait();
     while (frame.hasRemaining()) {
       Message message = MessageCodec.decode(frame);
@@ -439,6 +439,7 @@ public final class NettyNetwork implements Network {
         }
         loop.runGuarded(() -> raiseFeatureLevel(frame.getRevision()));
       }
+      sender.setReceivedLevel(frame.getRevision());
       dispatchMessage(sender, message);
     }
   }

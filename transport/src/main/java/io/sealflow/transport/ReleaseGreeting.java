@@ -32,6 +32,6 @@ record ReleaseGreeting(SoftwareRelease release, int featureLevel) {
     return maxLevel >= WireWriter.BASE_REVISION
         ? CODEC.decode(reader)
         : new ReleaseGreeting(
-            new SoftwareRelease("0.3.0 or earlier", maxLevel, maxLevel), maxLevel);
+            new SoftwareRelease(SoftwareRelease.EARLY_VERSIONS, maxLevel, maxLevel), maxLevel);
   }
 }

@@ -33,6 +33,10 @@ final class RemotePeer implements Peer {
   private boolean isFlushScheduled;
   private boolean isDialing;
   private int failureCount;
+
+  /** That of the latest message from the peer, or 0. */
+  private int receivedLevel;
+
   private String lastFailure = "no answer";
 
   RemotePeer(NettyNetwork network, int nodeId) {
@@ -65,6 +69,10 @@ final class RemotePeer implements Peer {
       MessageCodec.encode(message, pending.setRevision(getFeatureLevel()));
     } catch (FeatureLevelException refusal) {
       pending.truncate(previousSize);
+      if (getFeatureLevel() < network.getFeatureLevel()) {
+        // The node would drop the message too, until it has learned of the level.
+        return;
+      }
       throw refusal;
     }
     if (pending.size() > FrameDecoder.MAX_FRAME_BYTES) {
@@ -89,9 +97,14 @@ final class RemotePeer implements Peer {
     }
   }
 
+  /** A node does not take a client's word for the level, so a client follows each node. */
   @Override
   public int getFeatureLevel() {
-    return network.getFeatureLevel();
+    return network.isClient() && receivedLevel > 0 ? receivedLevel : network.getFeatureLevel();
+  }
+
+  void setReceivedLevel(int level) {
+    receivedLevel = level;
   }
 
   @Override

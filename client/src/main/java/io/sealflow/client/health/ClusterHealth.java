@@ -72,6 +72,13 @@ public record ClusterHealth(
   public record StageProgress(
       String name, List<String> components, long lagSteps, boolean isStopped) {}
 
+  /** Returns whether stopping any one process would neither risk data nor delay outputs. */
+  public boolean toleratesRestart() {
+    return problems.isEmpty()
+        && nodes.stream()
+            .allMatch(node -> node.state == NodeState.LIVE || node.state == NodeState.DRAINED);
+  }
+
   public State getState() {
     if (problems.isEmpty()) {
       return State.HEALTHY;

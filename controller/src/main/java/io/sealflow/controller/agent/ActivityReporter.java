@@ -15,7 +15,9 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +49,9 @@ final class ActivityReporter {
   private final ShardDelays delays;
   private WorkerStatusSource worker = List::of;
   private Map<ShardKey, CpuUsage> usages = Map.of();
-  private boolean hasCaughtUp;
+
+  /** The replicas that have been current since their placement, or since their last long delay. */
+  private final Set<ShardKey> currentShards = new HashSet<>();
 
   ActivityReporter(
       NodeContext context,
@@ -59,7 +63,6 @@ final class ActivityReporter {
     this.controllers = controllers;
     this.eventRates = eventRates;
     delays = new ShardDelays(context.loop(), metadata);
-    metadata.addListener(_ -> hasCaughtUp = hasCaughtUp || isWithoutReplicas());
     context.metrics().addCollector(this::collectMetrics);
     scheduleReport();
   }
@@ -71,14 +74,14 @@ final class ActivityReporter {
   NodeActivity getActivity(Principal reader) {
     List<ShardActivity> shards = measureShards(getActiveStatuses());
     return new NodeActivity(
-        shards, worker.getComponentStates(reader.hasRole(Principal.Role.ADMIN)), !hasCaughtUp);
+        shards, worker.getComponentStates(reader.hasRole(Principal.Role.ADMIN)), !hasCaughtUp());
   }
 
-  private boolean isWithoutReplicas() {
+  private boolean hasCaughtUp() {
     NodeRecord node = metadata.getNode(context.node().id());
     return node != null
         && node.incarnation() == context.incarnation()
-        && getPlacedShards().isEmpty();
+        && currentShards.containsAll(getPlacedShards());
   }
 
   private Set<ShardKey> getPlacedShards() {
@@ -94,18 +97,23 @@ final class ActivityReporter {
     return statuses.stream().filter(status -> placed.contains(ShardKey.of(status))).toList();
   }
 
-  /** Also decides whether the node has caught up. A replica with an alarm never would. */
+  /** Also decides which replicas have caught up. One with an alarm never would. */
   private List<ShardActivity> measureShards(List<ShardStatus> statuses) {
-    List<ShardStatus> running = statuses.stream().filter(each -> each.alarm() == null).toList();
-    List<ShardActivity> shards = running.stream().map(this::measureShard).toList();
-    long maxDelayMillis = shards.stream().mapToLong(ShardActivity::delayMillis).max().orElse(0);
-    if (maxDelayMillis >= ActivityRequests.PROBLEM_DELAY.toMillis()) {
-      hasCaughtUp = false;
-    } else if (!hasCaughtUp && !statuses.isEmpty()) {
-      hasCaughtUp =
-          maxDelayMillis <= CURRENT_DELAY_MILLIS
-              && statuses.size() == getPlacedShards().size()
-              && running.stream().allMatch(delays::hasPassedInitialBacklog);
+    currentShards.retainAll(statuses.stream().map(ShardKey::of).collect(Collectors.toSet()));
+    List<ShardActivity> shards = new ArrayList<>();
+    for (ShardStatus status : statuses) {
+      if (status.alarm() != null) {
+        currentShards.add(ShardKey.of(status));
+        continue;
+      }
+      ShardActivity shard = measureShard(status);
+      shards.add(shard);
+      if (shard.delayMillis() >= ActivityRequests.PROBLEM_DELAY.toMillis()) {
+        currentShards.remove(ShardKey.of(status));
+      } else if (shard.delayMillis() <= CURRENT_DELAY_MILLIS
+          && delays.hasPassedInitialBacklog(status)) {
+        currentShards.add(ShardKey.of(status));
+      }
     }
     return shards;
   }
@@ -170,6 +178,6 @@ final class ActivityReporter {
       samples.add("sealflow_shard_delay_seconds", labels, (double) shard.delayMillis() / 1000);
       samples.add("sealflow_shard_busy_ratio", labels, shard.busyShare());
     }
-    samples.add("sealflow_node_catching_up", Map.of(), hasCaughtUp ? 0 : 1);
+    samples.add("sealflow_node_catching_up", Map.of(), hasCaughtUp() ? 0 : 1);
   }
 }

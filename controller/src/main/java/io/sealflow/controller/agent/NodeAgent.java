@@ -23,6 +23,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
@@ -30,6 +31,8 @@ import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.Revocations;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,7 +104,11 @@ public final class NodeAgent {
     controllers.setForwardedMessageFilter(
         envelope -> !Revocations.hasChangedSince(getMetadata(), envelope.metadataVersion()));
     identityStore = new DiskIdentityStore(loop, context.disk());
-    // The first listener, so that the position is written before any role acts on a change.
+    // The first listeners, so that the level and the position are written before any role acts.
+    follower
+        .getMetadata()
+        .addListener(
+            _ -> network.raiseFeatureLevel(ClusterIdentity.getFeatureLevel(getMetadata())));
     follower
         .getMetadata()
         .addListener(_ -> identityStore.advancePosition(HistoryPosition.getLatest(getMetadata())));
@@ -322,12 +329,19 @@ public final class NodeAgent {
             Runtime.getRuntime().maxMemory(),
             query.includesActivity()
                 ? activityReporter.getActivity(peer.getPrincipal())
-                : NodeActivity.NONE));
+                : NodeActivity.NONE,
+            peer.getPrincipal().hasRole(Principal.Role.ADMIN)
+                ? context.network().findOutdatedClients(SoftwareRelease.CURRENT.maxLevel())
+                : List.of()));
   }
 
   private void collectMetrics(Metrics.Samples samples) {
     samples.add("sealflow_metadata_version", Map.of(), (double) getMetadata().getVersion());
     samples.add("sealflow_metadata_subscribers", Map.of(), server.getSubscriberCount());
+    samples.add(
+        "sealflow_feature_level",
+        Map.of("release", SoftwareRelease.CURRENT.version()),
+        context.network().getFeatureLevel());
     samples.add("sealflow_seal_step", Map.of(), (double) getMetadata().getLastStep());
     samples.add(
         "sealflow_retained_step_bytes", Map.of(), (double) getMetadata().getRetainedStepBytes());

@@ -14,6 +14,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ public final class NodeMessages implements MessageCatalog {
       List<LogPosition> outputEnds,
       long maxHeapBytes,
       long incarnation,
-      long previousIncarnation)
+      long previousIncarnation,
+      SoftwareRelease release)
       implements ControlRequest<Registration> {
     @Override
     public Class<Registration> getReplyType() {

@@ -7,6 +7,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -66,7 +67,8 @@ final class NodeRegistrar {
             outputEnds,
             maxHeapBytes,
             context.incarnation(),
-            previousIncarnation),
+            previousIncarnation,
+            SoftwareRelease.CURRENT),
         ControllerClient.NO_TIMEOUT,
         registration -> {
           if (registration.refusal() != null) {

@@ -38,7 +38,8 @@ public final class StatusRedaction {
             .map(
                 alarm ->
                     new ClusterStatus.Alarm(alarm.stage(), alarm.shard(), alarm.nodeId(), ALARM))
-            .toList());
+            .toList(),
+        status.featureLevel());
   }
 
   static List<ShardStatus> redactFor(Principal reader, List<ShardStatus> shards) {

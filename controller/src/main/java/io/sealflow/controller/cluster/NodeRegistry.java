@@ -15,6 +15,7 @@ import io.sealflow.protocol.control.AdminRequests.SetDraining;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.MetadataMessages.LocateNode;
+import io.sealflow.protocol.control.UpgradeRequests.AnnounceStop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -61,6 +62,11 @@ public final class NodeRegistry {
         (request, call) ->
             CallTransactions.commitAndReply(
                 context.getStore(), call, transaction -> setDraining(request, transaction)));
+    context.setCallHandler(
+        AnnounceStop.class,
+        (request, call) ->
+            CallTransactions.commitAndReply(
+                context.getStore(), call, transaction -> recordStop(request, transaction)));
     context.getLoop().scheduleRepeating(MetadataFollower.NODE_PERIOD, this::updateLiveness);
     context.getMetrics().addCollector(this::collectMetrics);
   }
@@ -100,6 +106,12 @@ public final class NodeRegistry {
   private Registration registerNode(RegisterNode request, Transaction transaction) {
     NodeSpec spec = request.spec();
     long clusterId = metadata.getClusterId();
+    int level = ClusterIdentity.getFeatureLevel(metadata);
+    if (!request.release().supports(level)) {
+      return new Registration(
+          clusterId, 0, request.release().describeMismatch("node " + spec.name(), level));
+    }
+    transaction.require(ClusterIdentity.KEY);
     NodeRole missingRole = findMissingRole(spec);
     if (missingRole != null) {
       return new Registration(
@@ -130,7 +142,8 @@ public final class NodeRegistry {
             true,
             node != null && node.draining(),
             request.maxHeapBytes(),
-            request.previousIncarnation()));
+            request.previousIncarnation(),
+            request.release()));
     ReleasedOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
@@ -157,6 +170,16 @@ public final class NodeRegistry {
       return NodeRole.INGEST;
     }
     return null;
+  }
+
+  private Done recordStop(AnnounceStop request, Transaction transaction) {
+    NodeRecord node = metadata.getNode(request.nodeId());
+    if (node != null && node.incarnation() == request.incarnation()) {
+      LOGGER.info("Node {} is stopping", node.spec().name());
+      context.getOutages().recordStop(request.nodeId(), request.incarnation());
+      transaction.put(node.withState(false, node.draining()));
+    }
+    return new Done();
   }
 
   private Done setDraining(SetDraining request, Transaction transaction) {
@@ -191,7 +214,7 @@ public final class NodeRegistry {
           reportTick == null
               ? node.live() && tick <= getFirstTimeoutFactor(node) * timeout
               : tick - reportTick <= timeout;
-      if (isLive != node.live()) {
+      if (isLive != node.live() && !(isLive && context.getOutages().isStopped(node))) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
         transaction.put(node.withState(isLive, node.draining()));
       }

@@ -16,6 +16,7 @@ import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.log.WrittenLog;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -138,7 +139,8 @@ public final class StatusService {
             : metadata.getVersions().getParentEnds(metadata.getVersions().getActive()),
         progress.getSourceStatuses(),
         metadata.getLastStep(),
-        shardReports.getAlarms());
+        shardReports.getAlarms(),
+        ClusterIdentity.getFeatureLevel(metadata));
   }
 
   private static Map<Integer, Integer> countByNode(Stream<List<Integer>> replicaSets) {

@@ -66,6 +66,11 @@ public interface Consensus extends AutoCloseable {
   /** Returns null unless this member leads, and no change of the voters is under way. */
   @Nullable VoterStatus getVoterStatus();
 
+  /** Starts to pass the leadership on. Returns false if no other voter could take it now. */
+  default boolean transferLeadership() {
+    return false;
+  }
+
   @Override
   void close();
 }

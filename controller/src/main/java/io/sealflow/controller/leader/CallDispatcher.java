@@ -15,6 +15,7 @@ import io.sealflow.protocol.control.CallMessages.StaleStamp;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.wire.Message;
@@ -94,7 +95,7 @@ final class CallDispatcher {
     }
   }
 
-  private static Message decodeRequest(Call message) {
+  private Message decodeRequest(Call message) {
     if (message.request().length > Consensus.MAX_COMMAND_BYTES) {
       throw new ControlException(
           ControlException.Code.INVALID_REQUEST,
@@ -103,7 +104,13 @@ final class CallDispatcher {
     }
 
     try {
-      return MessageCodec.decode(new WireReader(message.request()));
+      WireReader reader = new WireReader(message.request());
+      Message request = MessageCodec.decode(reader);
+      if (reader.getRevision() > ClusterIdentity.getFeatureLevel(metadata)) {
+        throw new WireFormatException(
+            "the cluster lacks its feature level " + reader.getRevision());
+      }
+      return request;
     } catch (WireFormatException failure) {
       throw new ControlException(
           ControlException.Code.INVALID_REQUEST, "malformed request: " + failure.getMessage());

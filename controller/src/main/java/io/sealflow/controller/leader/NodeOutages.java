@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** For how long nodes have been down, as far as this leader has seen. */
@@ -25,6 +26,9 @@ public final class NodeOutages {
 
   /** The time in which a restarted node takes the backlog of its writers. */
   private static final Duration RESTART_PERIOD = Duration.ofSeconds(15);
+
+  /** The time in which a node that has announced its stop is expected back. */
+  private static final Duration PLANNED_RESTART_PERIOD = Duration.ofSeconds(60);
 
   /** Four periods of a node's heartbeats. */
   private static final Duration SILENCE_PERIOD = Duration.ofSeconds(1);
@@ -54,6 +58,9 @@ public final class NodeOutages {
   /** By node id, when its reports last resumed after a gap. */
   private final Map<Integer, Long> resumeNanos = new HashMap<>();
 
+  /** By node id, the latest start that has announced its stop. */
+  private final Map<Integer, Long> stoppedIncarnations = new HashMap<>();
+
   NodeOutages(EventLoop loop) {
     this.loop = loop;
     termStartNanos = loop.getMonotonicNanos();
@@ -77,6 +84,20 @@ public final class NodeOutages {
         returnedNodes.add(node.spec().id());
       }
     }
+  }
+
+  public void recordStop(int nodeId, long incarnation) {
+    stoppedIncarnations.put(nodeId, incarnation);
+  }
+
+  /** Returns whether the latest start of {@code node} has announced its stop. */
+  public boolean isStopped(NodeRecord node) {
+    return Objects.equals(stoppedIncarnations.get(node.spec().id()), node.incarnation());
+  }
+
+  /** Returns whether copying the state of a stopped node would likely outlast its restart. */
+  public boolean isInPlannedRestart(NodeRecord node) {
+    return isStopped(node) && !isDownFor(node.spec().id(), PLANNED_RESTART_PERIOD);
   }
 
   public void recordReport(int nodeId) {

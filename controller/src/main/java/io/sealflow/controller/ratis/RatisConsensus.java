@@ -145,6 +145,11 @@ public final class RatisConsensus implements Consensus {
     return voterManager == null || ledTerm == 0 ? null : voterManager.getStatus();
   }
 
+  @Override
+  public boolean transferLeadership() {
+    return voterManager != null && ledTerm != 0 && voterManager.transferLeadership();
+  }
+
   /** Stops the server and waits for it. May be called from any thread. */
   @Override
   public void close() {

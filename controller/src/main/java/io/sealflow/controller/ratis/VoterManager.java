@@ -80,6 +80,27 @@ final class VoterManager {
     }
   }
 
+  /** Returns false unless two other voters answer. Has no effect while a change is under way. */
+  boolean transferLeadership() {
+    List<SessionId> successors =
+        session.getResponsive(session.server().getLatestVoters().current(), REPLY_TIMEOUT).stream()
+            .filter(voter -> !voter.equals(session.id()) && !links.isGone(voter.nodeId()))
+            .toList();
+    // A single successor would have no majority without this session.
+    if (successors.size() < 2) {
+      return false;
+    }
+    if (getStatus() != null) {
+      transferLeadership(successors.getFirst());
+    }
+    return true;
+  }
+
+  private void transferLeadership(SessionId successor) {
+    LOGGER.info("Passing the leadership to controller {}", successor.nodeId());
+    trackChange(session.server().transferLeadership(successor));
+  }
+
   void cancelTimer() {
     if (admissionTimer != null) {
       admissionTimer.cancel();
@@ -98,8 +119,7 @@ final class VoterManager {
       return false;
     }
     if (removed.equals(session.id())) {
-      LOGGER.info("Passing the leadership to controller {}", responsive.getFirst().nodeId());
-      trackChange(session.server().transferLeadership(responsive.getFirst()));
+      transferLeadership(responsive.getFirst());
     } else {
       LOGGER.info("Continuing with the controllers {}", getNodeIds(remaining));
       setVoters(remaining);

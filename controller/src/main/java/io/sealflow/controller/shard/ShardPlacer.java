@@ -153,7 +153,9 @@ public final class ShardPlacer {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
       boolean isRetired = node.draining() || !node.hasRole(NodeRole.WORKER);
       boolean isLost =
-          outages.isDownFor(nodeId, REPLACEMENT_DELAY) && !outages.isZoneReturning(node);
+          outages.isDownFor(nodeId, REPLACEMENT_DELAY)
+              && !outages.isZoneReturning(node)
+              && !outages.isInPlannedRestart(node);
       NodeSpec spare =
           isRetired || isLost
               ? loads.selectWorker(placement, nodeId, loads.getEligibleWorkers())

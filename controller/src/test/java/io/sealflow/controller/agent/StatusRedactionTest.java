@@ -36,7 +36,8 @@ class StatusRedactionTest {
             List.of(),
             List.of(source),
             1,
-            List.of(new ClusterStatus.Alarm(0, 0, 1, FAILURE)));
+            List.of(new ClusterStatus.Alarm(0, 0, 1, FAILURE)),
+            4);
 
     ClusterStatus redacted = StatusRedaction.redactFor(LIMITED, status);
 

@@ -173,6 +173,8 @@ public final class AdminRequests implements MessageCatalog {
    *
    * @param isRepairing whether the node may lack data of one of its roles
    * @param eventRates the events per second that the node has recently received for producers' logs
+   * @param outdatedClients those that lack the node's highest feature level; only for
+   *     administrators
    */
   @MessageType(id = 239)
   public record NodeStatus(
@@ -182,7 +184,8 @@ public final class AdminRequests implements MessageCatalog {
       boolean isRepairing,
       Map<LogId, Double> eventRates,
       long maxHeapBytes,
-      ActivityRequests.NodeActivity activity)
+      ActivityRequests.NodeActivity activity,
+      List<String> outdatedClients)
       implements Message {}
 
   /**

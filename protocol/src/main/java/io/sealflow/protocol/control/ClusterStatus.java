@@ -8,8 +8,10 @@ import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,26 @@ public record ClusterStatus(
     List<LogEnd> parentEnds,
     List<SourceStatus> sources,
     long lastStep,
-    List<Alarm> alarms) {
+    List<Alarm> alarms,
+    int featureLevel) {
+  /** Returns the nodes that have not {@link NodeRecord#isDeparted departed}. */
+  public List<NodeRecord> getPresentNodes() {
+    return nodes.stream().map(Node::record).filter(node -> !node.isDeparted()).toList();
+  }
+
+  /** Returns the highest feature level of any node. It is above the cluster's during an upgrade. */
+  public int getHighestLevel() {
+    return getPresentNodes().stream()
+        .map(NodeRecord::release)
+        .filter(Objects::nonNull)
+        .mapToInt(SoftwareRelease::maxLevel)
+        .reduce(featureLevel, Math::max);
+  }
+
+  public boolean isSupportedByAllNodes(int level) {
+    return getPresentNodes().stream().allMatch(node -> node.supports(level));
+  }
+
   /** Returns the deployment, or throws {@link ControlException} if there is none. */
   public Deployment requireDeployment() {
     if (deployment == null) {

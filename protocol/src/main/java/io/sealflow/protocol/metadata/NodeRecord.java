@@ -3,7 +3,9 @@ package io.sealflow.protocol.metadata;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.SinceRevision;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node that has registered with the controllers.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param draining whether an operator has asked to move all replicas off the node
  * @param maxHeapBytes the heap size of that start, or 0 if it is unknown
  * @param previousIncarnation the start that had registered before it, or 0 if that is unknown
+ * @param release that of the latest start; null if it had no feature levels
  */
 public record NodeRecord(
     NodeSpec spec,
@@ -20,20 +23,22 @@ public record NodeRecord(
     boolean live,
     boolean draining,
     @SinceRevision(3) long maxHeapBytes,
-    @SinceRevision(4) long previousIncarnation)
+    @SinceRevision(4) long previousIncarnation,
+    @SinceRevision(4) @Nullable SoftwareRelease release)
     implements MetadataRecord {
-  /** Creates the record of a node's first start. */
   public static int countProcesses(List<NodeRecord> nodes) {
     return (int) nodes.stream().map(node -> node.spec.process()).distinct().count();
   }
 
+  /** Creates the record of a node's first start. */
   public NodeRecord(
       NodeSpec spec, long incarnation, boolean live, boolean draining, long maxHeapBytes) {
-    this(spec, incarnation, live, draining, maxHeapBytes, 0);
+    this(spec, incarnation, live, draining, maxHeapBytes, 0, SoftwareRelease.CURRENT);
   }
 
   public NodeRecord withState(boolean isLive, boolean isDraining) {
-    return new NodeRecord(spec, incarnation, isLive, isDraining, maxHeapBytes, previousIncarnation);
+    return new NodeRecord(
+        spec, incarnation, isLive, isDraining, maxHeapBytes, previousIncarnation, release);
   }
 
   @Override
@@ -43,6 +48,19 @@ public record NodeRecord(
 
   public boolean hasRole(NodeRole role) {
     return spec.roles().contains(role);
+  }
+
+  /** Returns whether the node was drained and then stopped. */
+  public boolean isDeparted() {
+    return draining && !live;
+  }
+
+  public boolean supports(int featureLevel) {
+    return release != null && release.supports(featureLevel);
+  }
+
+  public String describeRelease() {
+    return release == null ? SoftwareRelease.EARLY_VERSIONS : release.toString();
   }
 
   /** Returns whether new replicas that need {@code role} may be placed on this node. */

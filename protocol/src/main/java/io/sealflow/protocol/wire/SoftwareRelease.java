@@ -9,6 +9,9 @@ package io.sealflow.protocol.wire;
 public record SoftwareRelease(String version, int minLevel, int maxLevel) {
   public static final SoftwareRelease CURRENT = new SoftwareRelease("0.4.0", 4, 4);
 
+  /** Names the releases that had no feature levels. */
+  public static final String EARLY_VERSIONS = "0.3.0 or earlier";
+
   public boolean supports(int featureLevel) {
     return minLevel <= featureLevel && featureLevel <= maxLevel;
   }
