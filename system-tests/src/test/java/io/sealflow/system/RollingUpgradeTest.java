@@ -73,7 +73,9 @@ class RollingUpgradeTest {
         .containsPattern("(?m)^[ab] .*\\(leader\\)");
     assertThat(runCommand(next, "cluster upgrade --finish").error())
         .contains("c runs " + SoftwareRelease.CURRENT);
-    Path edited = Files.writeString(directory.resolve("edited.yaml"), PIPELINE.replace("sinks: [", "sinks: [events, "));
+    Path edited =
+        Files.writeString(
+            directory.resolve("edited.yaml"), PIPELINE.replace("sinks: [", "sinks: [events, "));
     assertThat(runCommand(next, "deploy --replace " + edited).error())
         .contains("needs the feature level " + NextRelease.LEVEL);
 
