@@ -73,6 +73,9 @@ final class SlotStore {
    */
   int maxArrayBytes = MAX_ARRAY_BYTES;
 
+  /** Earlier values of {@link #pages}. They stay current, or old {@link Slots} would retain freed pages. */
+  private final List<long[][]> outgrownPageTables = new ArrayList<>();
+
   private int[] pageSlotCounts = {1};
 
   /** A page of objects is allocated when its first object is stored. */
@@ -226,6 +229,11 @@ final class SlotStore {
   private void setPage(int page, long[] array, int start, int pageSlotCount) {
     slotCount += pageSlotCount - pageSlotCounts[page];
     pages[page] = array;
+    for (long[][] table : outgrownPageTables) {
+      if (page < table.length) {
+        table[page] = array;
+      }
+    }
     pageStarts[page] = start;
     pageSlotCounts[page] = pageSlotCount;
   }
@@ -247,6 +255,7 @@ final class SlotStore {
           "the partitions of one component exceed the state limit of a shard; add shards");
     }
     if (pageCount == pages.length) {
+      outgrownPageTables.add(pages);
       pages = Arrays.copyOf(pages, 2 * pageCount);
       objectPages = Arrays.copyOf(objectPages, 2 * pageCount);
       owners = Arrays.copyOf(owners, 2 * pageCount);
