@@ -492,7 +492,7 @@ class RecordVersionsTest {
             .withHistory(
                 new StateHistory(
                     Map.of(), List.of(), versions, List.of(), List.of(), false, List.of(),
-                    List.of()))
+                    List.of(), Map.of()))
             .withJars(List.of())
             .createFactory(plan.graph().getPipeline().components().getFirst())
             .createOperator(

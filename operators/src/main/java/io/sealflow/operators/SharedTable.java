@@ -19,15 +19,24 @@ import org.jspecify.annotations.Nullable;
  * aggregate gets its rows from {@link Speculation#offerRows} alone, so the offered rows need its
  * columns too.
  *
- * <p>Custom components whose partitions never close {@link #join} it one after another.
+ * <p>Components whose partitions never close {@link #join} it one after another: either custom
+ * ones, or running aggregates and thresholds.
  */
 public final class SharedTable {
-  private final StateLayout layout = new StateLayout();
+  private final StateLayout layout;
   private final List<StateLayout.Flag> presenceFlags = new ArrayList<>();
   private boolean isAllStateExpiring = true;
   private int endedCount;
   private @Nullable PartitionTable table;
   private BiConsumer<Slots, Rows> fold = (_, _) -> {};
+
+  public SharedTable() {
+    this(new StateLayout());
+  }
+
+  public SharedTable(StateLayout layout) {
+    this.layout = layout;
+  }
 
   public StateLayout getLayout() {
     return layout;
@@ -43,7 +52,7 @@ public final class SharedTable {
     return table != null;
   }
 
-  /** Adds a custom component, whose layout is complete, to the empty table. */
+  /** Adds a component, whose layout is complete, to the empty table. */
   public void join(PartitionTable emptyTable, StateLayout componentLayout, boolean hasExpiry) {
     table = emptyTable;
     emptyTable.applyLayout(componentLayout);

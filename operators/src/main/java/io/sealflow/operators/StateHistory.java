@@ -19,6 +19,8 @@ import java.util.stream.Stream;
  * @param storedRanges the ranges of stored rows that exceed those of the present definitions
  * @param orderedThresholds those that are placed ORDER although the pipeline file makes them
  *     monotone, because an earlier release may have stored other values upstream
+ * @param tableGenerations by built-in, a number that is greater for those that were added later; 0
+ *     if absent. Only equal ones share a table, so an addition rewrites no other component's files
  */
 public record StateHistory(
     Map<String, List<String>> addedAggregates,
@@ -28,7 +30,8 @@ public record StateHistory(
     List<String> foldsWithHeldErrors,
     boolean hasNegativeZeroKeys,
     List<StoredRange> storedRanges,
-    List<String> orderedThresholds) {
+    List<String> orderedThresholds,
+    Map<String, Integer> tableGenerations) {
   public static final StateHistory NONE =
       new StateHistory(
           Map.of(),
@@ -38,7 +41,8 @@ public record StateHistory(
           List.of(),
           false,
           List.of(),
-          List.of());
+          List.of(),
+          Map.of());
 
   /**
    * The inclusive bounds of an integer field in the rows that a component has read or computed.
@@ -50,6 +54,11 @@ public record StateHistory(
   public StateHistory {
     storedRanges = Objects.requireNonNullElse(storedRanges, List.of());
     orderedThresholds = Objects.requireNonNullElse(orderedThresholds, List.of());
+    tableGenerations = Objects.requireNonNullElse(tableGenerations, Map.of());
+  }
+
+  public int getTableGeneration(String component) {
+    return tableGenerations.getOrDefault(component, 0);
   }
 
   public List<String> getAddedAggregates(String component) {
@@ -66,6 +75,7 @@ public record StateHistory(
         foldsWithHeldErrors,
         hasNegativeZeroKeys,
         storedRanges,
-        Stream.concat(orderedThresholds.stream(), names.stream()).distinct().sorted().toList());
+        Stream.concat(orderedThresholds.stream(), names.stream()).distinct().sorted().toList(),
+        tableGenerations);
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.plan;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -124,9 +125,25 @@ public record Task(
 
   /** Returns whether it can share the slots of another such task with the same sort and gate. */
   public boolean canShareSlots() {
-    return component instanceof Component.Custom
-        && canShareSort
-        && inputs.stream().allMatch(input -> input.handling == Handling.SORT)
+    return component instanceof Component.Custom && canShareSort && hasPermanentSortedState();
+  }
+
+  /**
+   * Returns whether it is a built-in that never removes a partition. Those share slots also without
+   * a shared sort, so that an edit, which gives records versions, leaves their table as it is.
+   */
+  public boolean canShareBuiltInSlots() {
+    boolean isEligible =
+        component instanceof Component.Threshold
+            || (component instanceof Component.Aggregate aggregate && aggregate.running());
+    return isEligible
+        && component.timing().equals(AggregateTiming.NONE)
+        && component.signature().ttlMillis() == 0
+        && hasPermanentSortedState();
+  }
+
+  private boolean hasPermanentSortedState() {
+    return inputs.stream().allMatch(input -> input.handling == Handling.SORT)
         && finishTerms.isEmpty()
         && freeTerms.isEmpty();
   }

@@ -5,6 +5,7 @@ import io.sealflow.engine.partition.Sharding;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
 import io.sealflow.model.Component.JoinKind;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.state.NamedTable;
@@ -198,21 +199,26 @@ public final class ShardEngine implements StageEngine {
   }
 
   /**
-   * Returns the custom components that share their slots: those with one sort and one key, whose
+   * Returns the components that share their slots: those with one shuffle and one key, whose
    * partitions never close.
    */
-  private static List<List<Integer>> findSlotGroups(StagePlan plan) {
+  private List<List<Integer>> findSlotGroups(StagePlan stagePlan) {
     Map<Object, List<Integer>> groups = new LinkedHashMap<>();
-    for (Shuffle shuffle : plan.shuffles()) {
+    for (Shuffle shuffle : stagePlan.shuffles()) {
       for (Shuffle.Port port : shuffle.getPorts()) {
-        Task task = plan.tasks().get(port.task());
+        Task task = stagePlan.tasks().get(port.task());
         Task.Input input = task.inputs().get(port.input());
-        if (task.canShareSlots()) {
+        boolean isSharingBuiltIn =
+            task.canShareBuiltInSlots()
+                && plan.graph().getPipeline().rules().isAtLeast(RuleVersion.V4)
+                && !stagePlan.speculations().tasks().contains(port.task());
+        List<?> gate = task.component().signature().getEffectiveGate();
+        if (task.canShareSlots() || isSharingBuiltIn) {
           Object key =
-              List.of(
-                  shuffle,
-                  task.getSortIdentity(input),
-                  task.component().signature().getEffectiveGate());
+              isSharingBuiltIn
+                  ? List.of(
+                      shuffle, gate, plan.catalog().getHistory().getTableGeneration(task.getName()))
+                  : List.of(shuffle, task.getSortIdentity(input), gate);
           groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(port.task());
         }
       }

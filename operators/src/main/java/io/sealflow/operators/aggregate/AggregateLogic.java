@@ -26,6 +26,7 @@ final class AggregateLogic implements OperatorLogic {
   private final OperatorContext context;
 
   private final AggregateState aggregates;
+  private final StateLayout layout;
   private final PartitionTable table;
   private final Versioned<Definition> definitions;
   private final Versioned<DefinitionInputs> inputs;
@@ -42,7 +43,7 @@ final class AggregateLogic implements OperatorLogic {
     this.context = context;
 
     SharedTable sharedTable = context.getOptions().sharedTable();
-    StateLayout layout =
+    layout =
         sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
     isPresent = sharedTable == null ? null : layout.addPresenceFlag();
     aggregates = new AggregateState(list, layout, "", context);
@@ -95,14 +96,10 @@ final class AggregateLogic implements OperatorLogic {
   public void mergeChunk(Rows partials) {
     Batch batch = partials.toBatch();
     aggregates.mergePartials(
-        markPresent(table.findOrInsert(batch)), batch, context.getGate().fields().size(), false);
-  }
-
-  private Slots markPresent(Slots slots) {
-    if (isPresent != null) {
-      slots.setFlag(isPresent);
-    }
-    return slots;
+        table.findOrInsert(batch).markPresent(layout),
+        batch,
+        context.getGate().fields().size(),
+        false);
   }
 
   private void finishPartitions(Slots slots, Batch keys) {

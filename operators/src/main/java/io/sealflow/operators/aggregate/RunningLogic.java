@@ -27,6 +27,7 @@ final class RunningLogic implements OperatorLogic {
 
   private final OperatorContext context;
   private final RunningAggregates aggregates;
+  private final StateLayout layout;
   private final PartitionTable table;
   private final @Nullable ExpirySweep sweep;
   private final @Nullable PeriodicResults periodicResults;
@@ -44,7 +45,7 @@ final class RunningLogic implements OperatorLogic {
     this.context = context;
     Component.Aggregate component = components.getCurrent();
     AggregateTiming timing = component.timing();
-    StateLayout layout = new StateLayout();
+    layout = context.createJoiningLayout();
     if (timing.isRolling()) {
       RollingState rolling = new RollingState(list, layout, timing.rollingMillis(), context);
       aggregates = rolling;
@@ -53,7 +54,7 @@ final class RunningLogic implements OperatorLogic {
     } else {
       AggregateState state = new AggregateState(list, layout, "", context);
       aggregates = state;
-      PartitionTable groups = context.createTable(layout, null);
+      PartitionTable groups = context.joinTable(layout);
       table = groups;
       sweep = null;
       layout.setMerger(state.createMerger(() -> groups));
@@ -91,7 +92,8 @@ final class RunningLogic implements OperatorLogic {
     usedInputs.maskArguments(arguments);
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     if (keys.rowCount() > 0) {
-      List<ValueVector> running = aggregates.addRunningRows(table.findOrInsert(keys), arguments);
+      List<ValueVector> running =
+          aggregates.addRunningRows(table.findOrInsert(keys).markPresent(layout), arguments);
       Failures outputFailures = new Failures(keys.rowCount());
       Rows output =
           definition.projection.computeRows(new Scope(arguments.rows(), running), outputFailures);

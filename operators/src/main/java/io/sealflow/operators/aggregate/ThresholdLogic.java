@@ -69,8 +69,8 @@ final class ThresholdLogic implements OperatorLogic {
     inputs = DefinitionInputs.of(components, list);
     prefilter = new ThresholdPrefilter(components.values());
     retriesFailedSelect = component.rules().isAtLeast(RuleVersion.V3);
-    SharedTable sharedTable = context.getOptions().sharedTable();
-    table = sharedTable == null ? new SharedTable() : sharedTable;
+    SharedTable sharedTable = findSpeculationTable();
+    table = sharedTable == null ? new SharedTable(context.createJoiningLayout()) : sharedTable;
     hasCrossed = table.getLayout().addFlag("crossed");
     unorderedVersions =
         history.recordVersions().unorderedThresholds().contains(component.getName())
@@ -90,7 +90,7 @@ final class ThresholdLogic implements OperatorLogic {
                 aggregates)
             : null;
     if (sharedTable == null) {
-      table.attachOwner(context.createTable(table.getLayout(), null), (_, _) -> {});
+      table.attachOwner(context.joinTable(table.getLayout()), (_, _) -> {});
     }
     enableMerging();
     ExpressionCompiler compiler = new ExpressionCompiler(list.declared());
@@ -104,6 +104,10 @@ final class ThresholdLogic implements OperatorLogic {
                         context.getInputSchema(0), each.by(), each.select(), compiler),
                     AggregateFactories.isSelectConstant(each)));
     definitionIndex = definitions.endVersions().size();
+  }
+
+  private @Nullable SharedTable findSpeculationTable() {
+    return context.getOptions().isSpeculative() ? context.getOptions().sharedTable() : null;
   }
 
   private void enableMerging() {
@@ -139,7 +143,7 @@ final class ThresholdLogic implements OperatorLogic {
     Batch keys = context.getGate().getKeys(0, arguments.rows()).toBatch();
     Failures selectFailures = new Failures(rows.getRowCount());
     if (keys.rowCount() > 0) {
-      Slots slots = table.getTable().findOrInsert(keys);
+      Slots slots = table.getTable().findOrInsert(keys).markPresent(table.getLayout());
       if (aggregates.hasDistinctCounts()) {
         excludeCrossedGroups(slots, arguments.masks());
       }
@@ -181,7 +185,7 @@ final class ThresholdLogic implements OperatorLogic {
 
   @Override
   public List<NamedTable> getBorrowedTables() {
-    return context.getOptions().sharedTable() == null
+    return findSpeculationTable() == null
         ? List.of()
         : List.of(new NamedTable(OperatorContext.MAIN_TABLE, table.getTable(), table.getLayout()));
   }

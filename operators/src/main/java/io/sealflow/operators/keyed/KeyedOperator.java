@@ -150,7 +150,7 @@ public class KeyedOperator implements StatefulOperator {
   public List<NamedTable> getTables() {
     return Stream.concat(
             context.getTables().stream().map(OperatorContext.RegisteredTable::named),
-            logic.getBorrowedTables().stream())
+            Stream.concat(context.getBorrowedTables().stream(), logic.getBorrowedTables().stream()))
         .toList();
   }
 

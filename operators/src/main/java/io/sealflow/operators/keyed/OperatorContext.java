@@ -6,6 +6,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.OperatorOutput;
+import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
@@ -34,6 +35,7 @@ public final class OperatorContext {
   private final OperatorOutput output;
   private final ErrorReporter reporter;
   private final List<RegisteredTable> tables;
+  private final List<NamedTable> borrowedTables = new ArrayList<>();
   private final @Nullable OperatorContext parent;
   private final @Nullable HeldOutput heldOutput;
 
@@ -147,6 +149,38 @@ public final class OperatorContext {
         new PartitionTable(fields, windowColumns, options.coalescesWindows(), layout);
     tables.add(new RegisteredTable(new NamedTable(name, table, layout), finisher));
     return table;
+  }
+
+  /** Returns the layout for {@link #joinTable}. */
+  public StateLayout createJoiningLayout() {
+    SharedTable sharedTable = options.sharedTable();
+    if (sharedTable == null) {
+      return new StateLayout();
+    }
+    StateLayout layout = sharedTable.getLayout().createSharingLayout();
+    layout.addPresenceFlag();
+    return layout;
+  }
+
+  /**
+   * Returns the main table of a built-in whose partitions never close. If it is shared, the first
+   * component creates it, and the others borrow it.
+   */
+  public PartitionTable joinTable(StateLayout layout) {
+    SharedTable sharedTable = options.sharedTable();
+    if (sharedTable == null) {
+      return createTable(layout, null);
+    }
+    if (sharedTable.hasTable()) {
+      borrowedTables.add(new NamedTable(MAIN_TABLE, sharedTable.getTable(), layout));
+    }
+    sharedTable.join(
+        sharedTable.hasTable() ? sharedTable.getTable() : createTable(layout, null), layout, false);
+    return sharedTable.getTable();
+  }
+
+  List<NamedTable> getBorrowedTables() {
+    return borrowedTables;
   }
 
   /** Emits rows that records caused; {@code keys} has the gate values of each row. */

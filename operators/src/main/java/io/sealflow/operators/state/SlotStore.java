@@ -73,7 +73,10 @@ final class SlotStore {
    */
   int maxArrayBytes = MAX_ARRAY_BYTES;
 
-  /** Earlier values of {@link #pages}. They stay current, or old {@link Slots} would retain freed pages. */
+  /**
+   * Earlier values of {@link #pages}. They stay current, or old {@link Slots} would retain freed
+   * pages.
+   */
   private final List<long[][]> outgrownPageTables = new ArrayList<>();
 
   private int[] pageSlotCounts = {1};
@@ -563,15 +566,6 @@ final class SlotStore {
           (int) (words[offset] & StateLayout.LIVE & ~((excluded | -excluded) >>> (Long.SIZE - 1)));
     }
     return count;
-  }
-
-  /** Returns the index of the header of each of {@code slots}. */
-  int[] getHeaderOffsets(int[] slots) {
-    int[] offsets = new int[slots.length];
-    for (int row = 0; row < slots.length; row++) {
-      offsets[row] = getOffset(slots[row]) + format.keyWordCount();
-    }
-    return offsets;
   }
 
   /** Returns the key columns of {@code slots}, without the window's. */

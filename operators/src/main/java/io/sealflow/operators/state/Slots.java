@@ -22,7 +22,7 @@ public final class Slots {
   long prefetchSink;
 
   Slots(SlotStore store, int[] slots) {
-    this(store, slots, store.getHeaderOffsets(slots), slots.length);
+    this(store, slots, getHeaderOffsets(store, slots), slots.length);
   }
 
   Slots(SlotStore store, int[] slots, int[] offsets, int count) {
@@ -32,6 +32,14 @@ public final class Slots {
     this.count = count;
     pages = store.pages;
     pageShift = store.pageShift;
+  }
+
+  private static int[] getHeaderOffsets(SlotStore store, int[] slots) {
+    int[] offsets = new int[slots.length];
+    for (int row = 0; row < slots.length; row++) {
+      offsets[row] = store.getOffset(slots[row]) + store.format.keyWordCount();
+    }
+    return offsets;
   }
 
   public int getCount() {
@@ -60,6 +68,15 @@ public final class Slots {
 
   public void setObject(int row, int index, @Nullable Object value) {
     store.setObject(slots[row], index, value);
+  }
+
+  /** Records that the component of {@code layout} has a partition in each row's slot. */
+  public Slots markPresent(StateLayout layout) {
+    StateLayout.Flag flag = layout.getPresenceFlag();
+    if (flag != null) {
+      setFlag(flag);
+    }
+    return this;
   }
 
   /** Sets {@code flag} in each row's partition. */

@@ -69,7 +69,31 @@ final class StateHistories {
             .toList(),
         RuleCorrections.hasNegativeZeroKeys(before.plan()),
         storedRanges.ranges(),
-        after.plan().catalog().getHistory().orderedThresholds());
+        after.plan().catalog().getHistory().orderedThresholds(),
+        assignTableGenerations(history, after, restoredNames));
+  }
+
+  private static Map<String, Integer> assignTableGenerations(
+      StateHistory history, PlannedVersion after, List<String> restoredNames) {
+    List<String> names =
+        after.plan().stages().stream()
+            .flatMap(stage -> stage.tasks().stream())
+            .filter(Task::canShareBuiltInSlots)
+            .map(Task::getName)
+            .toList();
+    int nextGeneration =
+        names.stream()
+            .filter(restoredNames::contains)
+            .mapToInt(name -> history.getTableGeneration(name) + 1)
+            .max()
+            .orElse(0);
+    Map<String, Integer> generations = new TreeMap<>();
+    for (String name : names) {
+      generations.put(
+          name, restoredNames.contains(name) ? history.getTableGeneration(name) : nextGeneration);
+    }
+    generations.values().removeIf(generation -> generation == 0);
+    return generations;
   }
 
   /**

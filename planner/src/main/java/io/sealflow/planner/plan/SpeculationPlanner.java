@@ -1,6 +1,7 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.Speculations;
@@ -32,7 +33,9 @@ final class SpeculationPlanner {
         int index = port.task();
         List<Shuffle.Port> others =
             shuffle.getPorts().stream().filter(other -> !other.equals(port)).toList();
-        if (catalog.canSpeculate(tasks.get(index).component()) && isSortExclusive(port, others)) {
+        if (catalog.canSpeculate(tasks.get(index).component())
+            && isSortExclusive(port, others)
+            && !hasSlotSharer(port, others)) {
           speculativeTasks.add(index);
           others.stream()
               .map(Shuffle.Port::task)
@@ -58,6 +61,19 @@ final class SpeculationPlanner {
                   return otherInput.handling().isBuffered()
                       && otherTask.getSortIdentity(otherInput).equals(task.getSortIdentity(input));
                 });
+  }
+
+  /**
+   * An edit ends a shared sort. A speculation would then end the shared table too, and rewrite it.
+   */
+  private boolean hasSlotSharer(Shuffle.Port port, List<Shuffle.Port> others) {
+    Task task = tasks.get(port.task());
+    return task.component() instanceof Component.Threshold threshold
+        && threshold.rules().isAtLeast(RuleVersion.V4)
+        && task.canShareBuiltInSlots()
+        && others.stream()
+            .map(other -> tasks.get(other.task()))
+            .anyMatch(other -> other.canShareBuiltInSlots() && other.gate().equals(task.gate()));
   }
 
   private boolean canShareTable(int ownerIndex, int index) {
