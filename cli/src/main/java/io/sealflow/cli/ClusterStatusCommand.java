@@ -79,9 +79,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
     ClusterHealth health;
     String archiveSummary;
     try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
-      health = new HealthCheck(client).queryHealth();
-      archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
       health = queryHealth(new HealthCheck(client));
+      archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
     }
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
     health.nodes().forEach(node -> printNode(output, node));

@@ -72,6 +72,18 @@ class LagProblemTest {
     assertThat(getProblems()).isEmpty();
   }
 
+  @Test
+  void slowWorkersAreNamedIfAPeerKeepsUpEasily() {
+    deploy(List.of(0));
+    cluster.replicaBusyShare = nodeId -> nodeId == 6 ? 0.2 : 0.9;
+    progressShare = nodeId -> nodeId == 6 ? 1 : 0.5;
+    sendForSeconds(40);
+
+    assertThat(getProblems())
+        .contains("node-7 (90%)", "node-8 (90%)", "slower than node-6 (20%)")
+        .doesNotContain("more shards");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRestartedWorkerCatchesUpUntilItsReplicaIsCurrent(boolean hasSteps) {

@@ -107,7 +107,9 @@ public final class ActivityService {
               .toList();
       int decisiveIndex = Replication.QUORUM - 1 - (liveIds.size() - delayed.size());
       if (decisiveIndex >= 0 && decisiveIndex < delayed.size()) {
-        shards.add(new DelayedShard(delayed.subList(decisiveIndex, delayed.size())));
+        List<Integer> currentIds = new ArrayList<>(liveIds);
+        currentIds.removeAll(delayed.stream().map(DelayedShard.Replica::nodeId).toList());
+        shards.add(new DelayedShard(delayed.subList(decisiveIndex, delayed.size()), currentIds));
       }
     }
     return shards;

@@ -7,8 +7,9 @@ import java.util.List;
  * A shard whose output is late.
  *
  * @param replicas the one that completes a quorum, and then the slower ones
+ * @param currentNodeIds the live workers whose replicas keep up
  */
-record DelayedShard(List<Replica> replicas) {
+record DelayedShard(List<Replica> replicas, List<Integer> currentNodeIds) {
   record Replica(int nodeId, ShardActivity activity) {}
 
   ShardActivity getActivity() {

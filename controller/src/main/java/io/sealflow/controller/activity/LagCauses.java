@@ -77,6 +77,23 @@ final class LagCauses {
   }
 
   private String describeCause(DelayedShard shard, Stage stage) {
+    List<NodeRecord> workers =
+        shard.replicas().stream()
+            .map(replica -> Objects.requireNonNull(metadata.getNode(replica.nodeId())))
+            .toList();
+    ToDoubleFunction<NodeRecord> workerLoad =
+        node -> loads.getBusyShare(node.spec().id(), LOAD_WINDOW);
+    List<NodeRecord> fastWorkers =
+        shard.currentNodeIds().stream()
+            .map(nodeId -> Objects.requireNonNull(metadata.getNode(nodeId)))
+            .filter(node -> workerLoad.applyAsDouble(node) < DOMINANT_SHARE)
+            .toList();
+    if (!fastWorkers.isEmpty()
+        && workerLoad.applyAsDouble(workers.getFirst()) >= NodeLoads.HIGH_LOAD) {
+      return ("Its workers %s are slower than %s, which keeps up. Unless they are catching up, check"
+              + " their CPU, or add workers and drain them.")
+          .formatted(listBusiest(workers, workerLoad), listBusiest(fastWorkers, workerLoad));
+    }
     if (shard.getActivity().busyShare() >= DOMINANT_SHARE) {
       return ("Its components (%s) take %s of a core. Unless it is catching up, give the stage more"
               + " shards with 'sealflow deploy --replace', or look for one hot key with 'sealflow"
@@ -84,12 +101,6 @@ final class LagCauses {
           .formatted(
               String.join(", ", stage.components()), formatShare(shard.getActivity().busyShare()));
     }
-    List<NodeRecord> workers =
-        shard.replicas().stream()
-            .map(replica -> Objects.requireNonNull(metadata.getNode(replica.nodeId())))
-            .toList();
-    ToDoubleFunction<NodeRecord> workerLoad =
-        node -> loads.getBusyShare(node.spec().id(), LOAD_WINDOW);
     if (workerLoad.applyAsDouble(workers.getFirst()) >= NodeLoads.HIGH_LOAD) {
       return "Its workers are overloaded: %s. Unless they are catching up, add workers."
           .formatted(listBusiest(workers, workerLoad));
