@@ -25,7 +25,16 @@ With the first three fixes, one traced seed still offered about five times what 
 seconds to pass, whatever the cluster does. The input continues while the test waits, so a fixed timeout cannot hold. An overloaded seed's bursts now total as many rows as in the other scenarios.
 The budget, the rate of requests, the faults, the timeouts and the seeds are unchanged.
 
-## Open
+## Seed 74
 
-Of all 100 seeds, seed 74 still exceeds the timeout. Its 12 members now advance evenly, but by 7 operations a second while each offers 27, through a budget of 196 KB.
-A shorter truncation cycle while a journal is full is the remaining remedy; it helped in the experiment above, and is not built.
+Its 12 members advanced evenly, but by 7 operations a second while each offered 27, through a budget of 196 KB. The guess was that the truncation cycle is the limit. It is the smaller of two causes.
+Each truncation rewrites the state of every log, 300 KB in all. That garbage counted toward the budget, and compaction began only once the credit was gone. So each log kept to its share of the reserve, which is six entries.
+
+| Change | Seed 74's wait for the last outcome, of 60 s |
+|---|---|
+| A shard checkpoints early whenever a server is full, and not only when its own input has stopped | Timeout |
+| The budget omits twice the state (not kept, because entries could then exceed it) | 32 s; 18 s with the first row |
+| The first row, and the budget omits garbage up to the size of the state | 31 s |
+
+Compaction now also begins when the garbage exceeds the remaining headroom. Without that, `CreditPolicyTest` lost its credit with a journal that held about a tenth of its budget in entries.
+Seed 44 of `--slow-nodes` had stopped failing before these changes, by the drift of its schedule, so it shows nothing about them.

@@ -78,7 +78,12 @@ final class CreditPolicy {
 
   /** Returns whether any space is left after {@code writtenBytes} since the measurement. */
   boolean hasHeadroom(long writtenBytes) {
-    return budgetHeadroomBytes > writtenBytes;
+    return getHeadroomBytes(writtenBytes) > 0;
+  }
+
+  /** Returns the space that is left after {@code writtenBytes}; negative beyond a limit. */
+  long getHeadroomBytes(long writtenBytes) {
+    return budgetHeadroomBytes - writtenBytes;
   }
 
   /** Returns whether entries that were in flight at the loss of credit still have space. */

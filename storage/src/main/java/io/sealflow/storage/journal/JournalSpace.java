@@ -71,11 +71,12 @@ final class JournalSpace {
 
   /**
    * Returns whether live records should be copied: while there is more garbage than live data,
-   * which keeps the copied bytes proportional to the appended ones, or without headroom.
+   * which keeps the copied bytes proportional to the appended ones, or more than headroom, so that
+   * garbage alone withdraws no credit.
    */
   boolean needsCompaction() {
-    return garbageBytes
-        > 2L * fileBytes + (creditPolicy.hasHeadroom(getUnmeasuredBytes()) ? liveBytes : 0);
+    long headroomBytes = creditPolicy.getHeadroomBytes(getUnmeasuredBytes());
+    return garbageBytes > 2L * fileBytes + Math.clamp(headroomBytes, 0, liveBytes);
   }
 
   /** Measures again, unless the journal has credit and has written nothing meanwhile. */
@@ -98,13 +99,14 @@ final class JournalSpace {
     measuredWrittenBytes = committer.getWrittenBytes();
     long availableBytes = files.getAvailableBytes();
     // Writers would wait in vain for the space of the logs' states, so the budget omits it.
+    // Each truncation rewrites them, so it also omits the garbage of one earlier copy.
     long stateBytes = 0;
     for (LogIndex index : indexes.getValues()) {
       stateBytes += index.getStateBytes();
     }
     long unusedBytes =
         Math.min(
-            budgetBytes - (files.getUsedBytes() - stateBytes),
+            budgetBytes - (files.getUsedBytes() - stateBytes - Math.min(stateBytes, garbageBytes)),
             availableBytes - reserveBytes - checkpointBytes.getAsLong());
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,

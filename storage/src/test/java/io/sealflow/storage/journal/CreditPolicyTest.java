@@ -100,6 +100,19 @@ class CreditPolicyTest {
   }
 
   @Test
+  void keepsItsCreditWhileTruncationsRewriteTheAttachments() {
+    for (int offset = 0; offset < 4; offset++) {
+      for (int index = 0; index < 100; index++) {
+        journal.append(SOURCE.getLog(index), offset, 0, new LogEntry.Rows(new byte[100]));
+        journal.setAttachment(SOURCE.getLog(index), new byte[3000]);
+        simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(offset == 0 || journal.hasCredit()).as("offset %d", offset).isTrue();
+      }
+    }
+  }
+
+  @Test
   void leavesSpaceForTheLastStageWhenUpstreamLogsHaveFilledTheDisk() {
     node.getDisk().setCapacityBytes(RESERVE_BYTES + BUDGET_BYTES / 2);
     measureSpace();

@@ -55,7 +55,7 @@ final class CheckpointSchedule {
    * Returns whether a checkpoint is due.
    *
    * @param nodeCostNanos the time that one checkpoint of every shard on the node takes
-   * @param isUrgent whether input has stopped, perhaps for lack of space, or space is short here
+   * @param isUrgent whether input has stopped, or space is short here or on a server
    */
   boolean isDue(long nodeCostNanos, long receivedBytes, boolean isUrgent) {
     long shortNanos = intervalNanos / URGENT_INTERVAL_DIVISOR;

@@ -174,8 +174,8 @@ public final class Checkpointer {
     }
     boolean isUrgent =
         isDiskShort
-            || (idleTickCount >= IDLE_TICKS
-                && (!schedule.isInputSparse(receivedBytes) || context.feeds().hasFullServer()));
+            || context.feeds().hasFullServer()
+            || (idleTickCount >= IDLE_TICKS && !schedule.isInputSparse(receivedBytes));
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
         (isUrgent || !context.isSwitching())
