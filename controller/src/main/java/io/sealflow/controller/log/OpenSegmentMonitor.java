@@ -120,7 +120,10 @@ final class OpenSegmentMonitor {
   }
 
   boolean isRollPending() {
-    return observeOpenSegment() != null && rollAdvisedNanos != null;
+    if (rollAdvisedNanos != null && observeOpenSegment() == null) {
+      return false;
+    }
+    return rollAdvisedNanos != null;
   }
 
   /** Advises a roll while better replicas exist; the first advice starts the timeout. */

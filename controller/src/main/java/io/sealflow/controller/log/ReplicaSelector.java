@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +40,8 @@ final class ReplicaSelector {
   /** By log, the nodes of its open segment, including one that is being committed. */
   private final Map<LogId, List<Integer>> assignments = new LinkedHashMap<>();
 
-  private final Map<Integer, Integer> openSegmentCounts = new HashMap<>();
+  private final NodeRanking ranking = new NodeRanking();
   private List<NodeRecord> ingestNodes = List.of();
-  private Set<Integer> overloadedNodes = Set.of();
   private int processCount;
   private int liveCount;
   private long version;
@@ -63,11 +62,12 @@ final class ReplicaSelector {
     processCount = NodeRecord.countProcesses(ingestNodes);
     liveCount = NodeRecord.countProcesses(ingestNodes.stream().filter(NodeRecord::live).toList());
     nodeChangeVersion = ingestNodes.equals(previousNodes) ? nodeChangeVersion : version;
-    overloadedNodes =
+    ranking.setNodes(
+        ingestNodes,
         ingestNodes.stream()
             .map(node -> node.spec().id())
             .filter(nodeId -> loads.getIngestLoad(nodeId, LOAD_WINDOW) > NodeLoads.HIGH_LOAD)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toSet()));
   }
 
   /** Returns a number that changes with {@link #refreshNodes}. */
@@ -85,10 +85,13 @@ final class ReplicaSelector {
     Segment open = log.getOpenSegment();
     List<Integer> nodeIds = open == null ? List.of() : open.getNodeIds();
     List<Integer> previous = assignments.put(log.id(), nodeIds);
-    if (previous != null) {
-      previous.forEach(nodeId -> openSegmentCounts.merge(nodeId, -1, Integer::sum));
+    if (nodeIds.equals(previous)) {
+      return;
     }
-    nodeIds.forEach(nodeId -> openSegmentCounts.merge(nodeId, 1, Integer::sum));
+    if (previous != null) {
+      previous.forEach(nodeId -> ranking.addOpenSegments(nodeId, -1));
+    }
+    nodeIds.forEach(nodeId -> ranking.addOpenSegments(nodeId, 1));
   }
 
   /** Returns whether enough nodes are registered, and a quorum of them is live. */
@@ -178,7 +181,7 @@ final class ReplicaSelector {
   }
 
   int getOpenSegmentCount(NodeRecord node) {
-    return openSegmentCounts.getOrDefault(node.spec().id(), 0);
+    return ranking.getOpenSegmentCount(node);
   }
 
   /** Returns whether all replicas are present starts of available nodes. */
@@ -195,7 +198,16 @@ final class ReplicaSelector {
 
   /** Returns whether no replica is better until the record of a node changes. */
   boolean isIdeal(Segment segment) {
-    return isAvailable(segment) && countZones(segment.getNodeIds()) == REPLICA_COUNT;
+    return isAvailable(segment) && hasDistinctZones(segment);
+  }
+
+  /** Returns whether the replicas are in exactly three zones. */
+  boolean hasDistinctZones(Segment segment) {
+    Set<String> zones = new HashSet<>();
+    for (Replica replica : segment.replicas()) {
+      zones.add(getNode(replica.nodeId()).spec().zone());
+    }
+    return zones.size() == REPLICA_COUNT;
   }
 
   private List<String> getZones(Collection<Integer> nodeIds) {
@@ -209,7 +221,17 @@ final class ReplicaSelector {
       Collection<Integer> avoidedNodes,
       boolean canWait) {
     List<String> usedZones = getZones(selectedNodes);
-    return ingestNodes.stream()
+    List<NodeRecord> candidates =
+        ranking.findCandidates(
+            node ->
+                canJoin(selectedNodes, node)
+                    && !avoidedNodes.contains(node.spec().id())
+                    && !isSilent(node));
+    presentNodes.stream()
+        .map(this::getNode)
+        .filter(node -> node.hasRole(NodeRole.INGEST))
+        .forEach(candidates::add);
+    return candidates.stream()
         .filter(node -> canJoin(selectedNodes, node))
         .min(
             Comparator.comparing(
@@ -222,8 +244,7 @@ final class ReplicaSelector {
                         avoidedNodes.contains(node.spec().id())
                             || (isSilent(node) && !presentNodes.contains(node.spec().id())))
                 .thenComparing(node -> !presentNodes.contains(node.spec().id()))
-                .thenComparing(node -> overloadedNodes.contains(node.spec().id()))
-                .thenComparingInt(this::getOpenSegmentCount))
+                .thenComparing(ranking.getLoadOrder()))
         .orElse(null);
   }
 

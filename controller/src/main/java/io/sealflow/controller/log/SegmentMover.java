@@ -72,6 +72,9 @@ final class SegmentMover {
     backlogMoves.values().removeIf(List::isEmpty);
     List<WrittenLog> changed = new ArrayList<>();
     for (WrittenLog log : logs) {
+      if (isSettled(log)) {
+        continue;
+      }
       List<Segment> segments =
           log.segments().stream().map(segment -> moveSegment(log, segment)).toList();
       if (!segments.equals(log.segments())) {
@@ -84,6 +87,21 @@ final class SegmentMover {
             context.getNetwork().getPeer(nodeId).send(new LogMessages.CheckSegments(segments)));
     queries.clear();
     return changed;
+  }
+
+  /** Returns true only if no segment moves. It runs for every log, so it avoids streams. */
+  private boolean isSettled(WrittenLog log) {
+    for (Segment segment : log.segments()) {
+      for (Replica replica : segment.replicas()) {
+        if (leavingNodes.contains(replica.nodeId())) {
+          return false;
+        }
+      }
+      if (segment.replicas().size() != REPLICA_COUNT || !selector.hasDistinctZones(segment)) {
+        return false;
+      }
+    }
+    return !backlogMoves.containsKey(log.id());
   }
 
   private void findLeavingNodes() {
