@@ -6,10 +6,12 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.migration.ReleasedBundles;
 import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.RetentionChanges;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
@@ -52,6 +54,7 @@ final class DeployCommand implements Callable<Integer> {
           new PipelineReplacer(client, replaceOptions, spec.commandLine().getOut());
       Bundle bundle = pipelineOptions.loadBundle(replacer.getActiveShardCount());
       MemoryCheck.checkBundle(client, bundle);
+      checkRetention(client, bundle);
       replacer.replacePipeline(bundle);
       return true;
     }
@@ -63,6 +66,7 @@ final class DeployCommand implements Callable<Integer> {
     Topology topology = new PipelineCompiler().compile(bundle).getTopology();
     try (SealflowClient client = clusterOptions.connect()) {
       MemoryCheck.checkBundle(client, bundle);
+      checkRetention(client, bundle);
       if (!hasDeployedInputs(client, bundle, topology)) {
         client.getAdminClient().deploy(bundle, topology).join();
       }
@@ -75,6 +79,19 @@ final class DeployCommand implements Callable<Integer> {
             topology.name(),
             Counts.formatCount(topology.stages().size(), "stage"),
             String.join(", ", topology.sinks().stream().map(Sink::name).toList()));
+  }
+
+  /** Only the archive keeps a source's events, so a user would otherwise lose them unawares. */
+  private static void checkRetention(SealflowClient client, Bundle bundle) {
+    for (Source source : StoredPlans.read(bundle).topology().sources()) {
+      if (source.retentionMillis() > 0
+          && client.getAdminClient().getArchiveStatus(READY_TIMEOUT).join().url() == null) {
+        throw new CommandException(
+            ExitStatus.INVALID_INPUT,
+            "the source '%s' has a 'retention', but the cluster has no archive to keep its events; add the setting 'archive' to the cluster file and restart the nodes, or remove 'retention'"
+                .formatted(source.name()));
+      }
+    }
   }
 
   /**
