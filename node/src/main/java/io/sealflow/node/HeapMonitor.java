@@ -1,16 +1,28 @@
 package io.sealflow.node;
 
+import com.sun.management.GarbageCollectionNotificationInfo;
+import io.sealflow.protocol.memory.MemoryPool;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.management.Notification;
+import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts full collections, and warns when what survives them nearly fills the old generation. */
+/**
+ * Starts full collections. When what survives them nearly fills the old generation, it shrinks the
+ * state caches and warns.
+ */
 final class HeapMonitor {
   /** The advice for a full heap. */
   static final String REMEDY =
@@ -18,6 +30,7 @@ final class HeapMonitor {
           + " See Memory in docs/operations.md";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapMonitor.class);
+  private static final String FULL_COLLECTION_ACTION = "end of major GC";
   private static final double WARNING_RATIO = 0.8;
 
   /** State grows without leaving garbage, so the JVM's own first full collection comes too late. */
@@ -33,13 +46,40 @@ final class HeapMonitor {
           .toList();
   private final CollectionSchedule schedule =
       new CollectionSchedule(new SplittableRandom(), System.nanoTime());
+  private final CacheLimiter caches = new CacheLimiter();
   private final long workerCount;
+  private long lastCheckNanos = System.nanoTime();
   private long dropCount;
   private boolean hasWarned;
 
   /** Creates the monitor of a process, whose event loops may all call it. */
   HeapMonitor(long workerCount) {
     this.workerCount = workerCount;
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      // A listener does not wait for an event loop, which may be filling the rest of the heap.
+      ((NotificationEmitter) collector)
+          .addNotificationListener((notification, _) -> onCollection(notification), null, null);
+    }
+  }
+
+  /** Lets {@code statePool} shrink while the heap is nearly full. */
+  void limitCache(MemoryPool statePool) {
+    caches.addCache(statePool);
+  }
+
+  private void onCollection(Notification notification) {
+    var collection =
+        GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+    if (collection.getGcAction().equals(FULL_COLLECTION_ACTION)) {
+      Map<String, MemoryUsage> usages = collection.getGcInfo().getMemoryUsageAfterGc();
+      caches.onFullCollection(
+          ManagementFactory.getMemoryPoolMXBeans().stream()
+              .filter(pool -> pool.getType() == MemoryType.HEAP)
+              .flatMap(pool -> Stream.ofNullable(usages.get(pool.getName())))
+              .mapToLong(MemoryUsage::getUsed)
+              .sum(),
+          oldPools.stream().mapToLong(pool -> pool.getUsage().getMax()).sum());
+    }
   }
 
   /** Returns the share of the old generation that was in use after its last collection. */
@@ -75,6 +115,9 @@ final class HeapMonitor {
   }
 
   synchronized void checkUsage() {
+    long nowNanos = System.nanoTime();
+    caches.growCaches(Duration.ofNanos(nowNanos - lastCheckNanos));
+    lastCheckNanos = nowNanos;
     boolean isFillingUp =
         getLiveRatio() < WARNING_RATIO
             && getUsedRatio(MemoryPoolMXBean::getUsage) >= COLLECTION_RATIO;

@@ -24,6 +24,7 @@ import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.CommittedLogs;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.storage.feed.FeedServer;
 import io.sealflow.storage.journal.FileJournal;
@@ -34,6 +35,7 @@ import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.sequencer.SequencerRole;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -161,6 +163,10 @@ public final class NodeAssembly {
   /** Returns null on a node that stores no log. */
   public @Nullable FileJournal getJournal() {
     return journal;
+  }
+
+  Optional<MemoryPool> findStatePool() {
+    return Optional.ofNullable(worker).map(WorkerRole::getStatePool);
   }
 
   public List<ShardStatus> getShardStatuses() {

@@ -40,6 +40,7 @@ import io.sealflow.transport.NettyNetwork;
 import io.sealflow.worker.WorkerSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +190,10 @@ public final class NodeServer {
             directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess, level::get);
     long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     NodeContext context = new NodeContext(node, incarnation, loop, network, disk, metrics);
+    JournalSettings journalSettings =
+        JournalSettings.DEFAULT
+            .withBudgetBytes(settings.diskBudgetBytes())
+            .fitToDisk(Files.getFileStore(directory.getPath()).getTotalSpace());
     NodeAssembly.Configuration configuration =
         new NodeAssembly.Configuration(
             cluster.nodes(),
@@ -200,9 +205,10 @@ public final class NodeServer {
                     ReplayedMetadata::new),
             this::compilePipeline,
             backgroundThreads,
-            JournalSettings.DEFAULT.withBudgetBytes(settings.diskBudgetBytes()),
+            journalSettings,
             WorkerSettings.DEFAULT
                 .shareMemory(processNodeCount)
+                .fitToJournal(journalSettings)
                 .withCallbackTimeout(settings.callbackTimeout()),
             FeedServer.DEFAULT_PEERS_PER_TICK,
             settings.upgradesRules()
@@ -215,6 +221,7 @@ public final class NodeServer {
     loop.execute(
         () -> {
           assembly = new NodeAssembly(context, configuration);
+          assembly.findStatePool().ifPresent(heapMonitor::limitCache);
           assembly.setDeclaredNodes(new DeclaredNodes(cluster));
           assembly.getMetadata().addListener(change -> handleMetadataChange(change, network));
           guard.start(context, assembly.getMetadata(), assembly.getControllerClient(), network);

@@ -2,23 +2,83 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.Codec;
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.ObjectSlot;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
 import io.sealflow.client.Producer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.BatchBuilder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One window of long keys is larger than the heaps of its workers. */
+/** The state is larger than the heaps of its workers. */
 class SmallHeapTest {
   private static final int KEYS_PER_BATCH = 1000;
+
+  /** Its object takes ten times the heap that the size of its encoding suggests. */
+  public static final class Histogram implements Component {
+    private static final int BUCKET_COUNT = 40;
+    private static final Codec<Map<Long, Long>> CODEC =
+        new Codec<>() {
+          @Override
+          public void write(Map<Long, Long> counts, DataOutput output) throws IOException {
+            for (long count : counts.values()) {
+              output.writeByte((int) count);
+            }
+          }
+
+          @Override
+          public Map<Long, Long> read(DataInput input) throws IOException {
+            byte[] counts = new byte[BUCKET_COUNT];
+            input.readFully(counts);
+            return createCounts(counts);
+          }
+        };
+
+    private ObjectSlot<Map<Long, Long>> histogram;
+    private Output repeats;
+
+    private static Map<Long, Long> createCounts(byte[] counts) {
+      Map<Long, Long> countsByBucket = new TreeMap<>();
+      for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+        countsByBucket.put((long) bucket, (long) counts[bucket]);
+      }
+      return countsByBucket;
+    }
+
+    @Override
+    public void configure(Configuration configuration) {
+      histogram = configuration.declareObject("histogram", CODEC);
+      repeats = configuration.getOutput("repeats");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      Map<Long, Long> counts =
+          state.isNew() ? createCounts(new byte[BUCKET_COUNT]) : state.getObject(histogram);
+      if (counts.merge(0L, 1L, Long::sum) > 1) {
+        repeats.emit();
+      }
+      state.setObject(histogram, counts);
+    }
+  }
 
   @TempDir Path directory;
 
@@ -58,6 +118,46 @@ class SmallHeapTest {
       assertThat(pipeline.readDrained("repeats"))
           .map(List::getFirst)
           .containsExactlyInAnyOrderElementsOf(expectedKeys);
+    }
+  }
+
+  @Test
+  void objectsThatExceedTheirEstimateEndNoWorker() throws InterruptedException {
+    String text =
+        """
+        pipeline: histograms
+        sources:
+          events: {fields: {key: int64, time: timestamp}, seal: [time], producers: 1}
+        components:
+          histograms:
+            type: custom
+            class: %s
+            inputs: {events: events}
+            outputs: {repeats: {key: int64}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: events, to: repeats, label: OW, gate: [key], preserves: [key]}]
+        sinks: [histograms.repeats]
+        """
+            .formatted(Histogram.class.getName());
+    int batchCount = 200;
+    ClusterLayout layout = new ClusterLayout(3, 3, 3, 0, Map.of("memory", "160MiB"));
+    try (var pipeline = new DeployedPipeline(LocalCluster.start(directory, layout), text, 1)) {
+      Producer producer = pipeline.openProducers("events", 1).getFirst();
+      for (int index = 0; index < batchCount; index++) {
+        long firstKey = (long) index * KEYS_PER_BATCH;
+        BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
+        LongStream.range(firstKey, firstKey + KEYS_PER_BATCH)
+            .forEach(key -> batch.addRow(List.of(key, 0L)));
+        batch.addRow(List.of(firstKey, 1L));
+        producer.sendBatch(batch.build());
+      }
+      producer.seal(2).join();
+
+      assertThat(pipeline.readDrained("histograms.repeats"))
+          .map(List::getFirst)
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(0, batchCount).mapToObj(index -> index * KEYS_PER_BATCH).toList());
     }
   }
 

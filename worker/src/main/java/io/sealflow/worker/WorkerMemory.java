@@ -26,9 +26,9 @@ record WorkerMemory(
   // As multiples of the setting memoryBudgetBytes, which is a quarter of the heap by default. The
   // rest of the heap is for output logs, transient batches and the garbage collector.
   private static final double MIN_POOL_FACTOR = 1.75;
-  private static final double MAX_POOL_FACTOR = 2.25;
+  private static final double MAX_POOL_FACTOR = 2.4;
   private static final double MIN_STATE_FACTOR = 1.25;
-  private static final double MAX_STATE_FACTOR = 1.75;
+  private static final double MAX_STATE_FACTOR = 1.9;
   private static final double CHECKPOINT_FACTOR = 0.25;
   private static final double SPARE_READ_AHEAD_FACTOR = 0.25;
   private static final double WRITE_BUFFER_FACTOR = 0.25;
@@ -49,28 +49,31 @@ record WorkerMemory(
   }
 
   /** The old generation of a small heap holds three budgets, and needs a sixth of that free. */
-  private static long getPoolBytes(long memoryBudgetBytes) {
-    double budgetBytes = (double) memoryBudgetBytes;
+  private static long getPoolBytes(WorkerSettings settings) {
+    double budgetBytes = (double) settings.memoryBudgetBytes();
     return (long)
         Math.clamp(
-            2.5 * budgetBytes - UNPOOLED_BYTES,
+            2.5 * budgetBytes - (double) UNPOOLED_BYTES / settings.processWorkerCount(),
             MIN_POOL_FACTOR * budgetBytes,
             MAX_POOL_FACTOR * budgetBytes);
   }
 
   /** What is outside the pool hardly grows with the heap, so a larger one caches a larger share. */
-  private static long getStateBytes(long memoryBudgetBytes) {
+  private static long getStateBytes(WorkerSettings settings) {
+    double budgetBytes = (double) settings.memoryBudgetBytes();
     return (long)
         Math.max(
-            MIN_STATE_FACTOR * (double) memoryBudgetBytes,
-            MAX_STATE_FACTOR * (double) memoryBudgetBytes - STATE_MARGIN_BYTES);
+            MIN_STATE_FACTOR * budgetBytes,
+            MAX_STATE_FACTOR * budgetBytes
+                - (double) STATE_MARGIN_BYTES / settings.processWorkerCount());
   }
 
-  static WorkerMemory create(long memoryBudgetBytes, LongSupplier spillSpaceBytes) {
-    MemoryPool pool = new MemoryPool(getPoolBytes(memoryBudgetBytes));
+  static WorkerMemory create(WorkerSettings settings, LongSupplier spillSpaceBytes) {
+    long memoryBudgetBytes = settings.memoryBudgetBytes();
+    MemoryPool pool = new MemoryPool(getPoolBytes(settings));
     return new WorkerMemory(
         pool,
-        new NodeBudget(pool, memoryBudgetBytes, getStateBytes(memoryBudgetBytes), spillSpaceBytes),
+        new NodeBudget(pool, memoryBudgetBytes, getStateBytes(settings), spillSpaceBytes),
         new WindowStateLimit(memoryBudgetBytes),
         new CheckpointPermits(
             pool.createChild((long) (CHECKPOINT_FACTOR * (double) memoryBudgetBytes))),

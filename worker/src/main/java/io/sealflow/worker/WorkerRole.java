@@ -24,6 +24,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.PendingDownloads;
@@ -91,8 +92,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
-    WorkerMemory memory =
-        WorkerMemory.create(settings.memoryBudgetBytes(), this::getSpillSpaceBytes);
+    WorkerMemory memory = WorkerMemory.create(settings, this::getSpillSpaceBytes);
     resources =
         new WorkerResources(
             settings,
@@ -267,6 +267,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   private Stream<BarrierParticipant> getBarriers() {
     return getLimits().map(InputLimit::getBarrier).filter(Objects::nonNull);
+  }
+
+  public MemoryPool getStatePool() {
+    return resources.memory().budget().getStatePool();
   }
 
   /** Returns the size of the largest checkpoint, without its spill files. */

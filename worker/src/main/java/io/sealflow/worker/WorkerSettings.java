@@ -2,6 +2,7 @@ package io.sealflow.worker;
 
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
 
@@ -18,6 +19,7 @@ import java.time.Duration;
  * @param diskReserveBytes the free space that spill files leave, besides room for a checkpoint. The
  *     default keeps the journal of an ingest role on the same disk open for marks.
  * @param callbackTimeout after which a callback of a custom component stops its replica
+ * @param processWorkerCount the workers in the process, which share its fixed uses of the heap
  */
 public record WorkerSettings(
     long memoryBudgetBytes,
@@ -25,7 +27,8 @@ public record WorkerSettings(
     long orderBufferBytes,
     int maxPendingRows,
     long diskReserveBytes,
-    Duration callbackTimeout) {
+    Duration callbackTimeout,
+    int processWorkerCount) {
   private static final int MAX_FEED_WINDOW_BYTES = 16 << 20;
 
   public static final WorkerSettings DEFAULT =
@@ -34,7 +37,7 @@ public record WorkerSettings(
           Duration.ofSeconds(5),
           16 << 20,
           1 << 18,
-          288 << 20);
+          getDiskReserveBytes(JournalSettings.DEFAULT));
 
   /** Returns the size of the encoded chunks that may wait at a shard, for each of its feeds. */
   int getFeedWindowBytes(ShardContext shard) {
@@ -53,6 +56,24 @@ public record WorkerSettings(
             .mapToInt(shards -> shards.getLatestShards().size() * shards.stage().outputs().size())
             .sum();
     return memoryBudgetBytes / Math.max(1, outputCount);
+  }
+
+  /** Creates the settings of a process's only worker. */
+  public WorkerSettings(
+      long memoryBudgetBytes,
+      Duration checkpointInterval,
+      long orderBufferBytes,
+      int maxPendingRows,
+      long diskReserveBytes,
+      Duration callbackTimeout) {
+    this(
+        memoryBudgetBytes,
+        checkpointInterval,
+        orderBufferBytes,
+        maxPendingRows,
+        diskReserveBytes,
+        callbackTimeout,
+        1);
   }
 
   /** Creates settings with the default {@code callbackTimeout}. */
@@ -79,7 +100,24 @@ public record WorkerSettings(
         orderBufferBytes,
         maxPendingRows,
         diskReserveBytes,
-        callbackTimeout);
+        callbackTimeout,
+        workerCount);
+  }
+
+  /** Returns these settings with the disk reserve that suits the node's {@code journal}. */
+  public WorkerSettings fitToJournal(JournalSettings journal) {
+    return new WorkerSettings(
+        memoryBudgetBytes,
+        checkpointInterval,
+        orderBufferBytes,
+        maxPendingRows,
+        getDiskReserveBytes(journal),
+        callbackTimeout,
+        processWorkerCount);
+  }
+
+  private static long getDiskReserveBytes(JournalSettings journal) {
+    return journal.reserveBytes() * 9 / 16;
   }
 
   public WorkerSettings withCallbackTimeout(Duration timeout) {
@@ -89,6 +127,7 @@ public record WorkerSettings(
         orderBufferBytes,
         maxPendingRows,
         diskReserveBytes,
-        timeout);
+        timeout,
+        processWorkerCount);
   }
 }

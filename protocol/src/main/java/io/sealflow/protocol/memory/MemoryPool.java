@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryPool {
   private final @Nullable MemoryPool parent;
-  private final long capacityBytes;
+  private volatile long capacityBytes;
 
   /** Guards all changes in the pools of one root. */
   private final Object lock;
@@ -51,6 +51,11 @@ public final class MemoryPool {
 
   public long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  /** A decrease can overcommit the pool, until its owners have freed their excess. */
+  public void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
   }
 
   public long getReservedBytes() {

@@ -22,6 +22,19 @@ public record JournalSettings(
   public static final JournalSettings SMALL =
       new JournalSettings(32 << 10, 4 << 10, 64L << 30, 256 << 10, Duration.ofMillis(2));
 
+  /**
+   * Returns these settings with a reserve that leaves most of a small disk usable. A quarter of the
+   * reserve must still hold a file.
+   */
+  public JournalSettings fitToDisk(long diskBytes) {
+    return new JournalSettings(
+        fileBytes,
+        cacheBytes,
+        budgetBytes,
+        Math.clamp(diskBytes / 4, 4L * fileBytes, reserveBytes),
+        minSyncInterval);
+  }
+
   public JournalSettings withBudgetBytes(long newBudgetBytes) {
     return new JournalSettings(
         fileBytes, cacheBytes, newBudgetBytes, reserveBytes, minSyncInterval);
