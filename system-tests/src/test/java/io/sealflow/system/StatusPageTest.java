@@ -110,7 +110,7 @@ class StatusPageTest {
       long merchantId = id % 2 == 0 ? 7 : 1000 + id;
       producer.send(List.of(id, time, merchantId, id, 1L, "USD", "US", 1L, "pos", "approved"));
     }
-    waitForText(browser, "{\"merchant_id\":7,\"hour\":\"2026-01-01T12:00:00Z\"}\tfraud_holds");
+    waitForText(browser, "{\"merchant_id\":7}\tfraud_holds");
   }
 
   private static void checkRankingsAndPlots(Browser browser) throws Exception {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The effective gate of a component.
@@ -58,16 +59,25 @@ public record Gate(List<Field> fields, List<int[]> inputColumns, List<Integer> r
     return keys;
   }
 
-  /** Returns a JSON object. It omits the window fields that a sliding aggregate appends later. */
+  /** As {@link #formatKey(Rows, int)}. A sliding aggregate appends its window fields later. */
   String formatKey(int input, Rows rows, int row) {
     int absentIndex = rows.getColumnCount();
     int[] columns =
         Arrays.stream(inputColumns.get(input)).map(index -> Math.min(index, absentIndex)).toArray();
-    Rows key = rows.slice(row, row + 1).appendColumn(null).project(columns);
-    for (int index : roundedFields) {
-      key = key.roundToMillis(index);
-    }
-    return ErrorReporter.formatRow(getSchema(), key, 0);
+    return formatKey(rows.slice(row, row + 1).appendColumn(null).project(columns), 0);
+  }
+
+  /**
+   * Returns a JSON object of the leading columns of {@code keys}. It omits times, so that a key's
+   * share of the rows is not divided among its windows.
+   */
+  String formatKey(Rows keys, int row) {
+    int[] columns =
+        IntStream.range(0, fields.size())
+            .map(index -> fields.get(index).type().isTimestamp() ? keys.getColumnCount() : index)
+            .toArray();
+    return ErrorReporter.formatRow(
+        getSchema(), keys.slice(row, row + 1).appendColumn(null).project(columns), 0);
   }
 
   /** Returns {@code keys} as rows of the first input whose other columns are absent. */

@@ -1,6 +1,5 @@
 package io.sealflow.operators.keyed;
 
-import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
@@ -100,8 +99,7 @@ public class KeyedOperator implements StatefulOperator {
   public void mergePartials(Rows partials) {
     context.selectInput(0);
     Gate gate = context.getGate();
-    sampler.addRows(
-        partials.getRowCount(), row -> ErrorReporter.formatRow(gate.getSchema(), partials, row));
+    sampler.addRows(partials.getRowCount(), row -> gate.formatKey(partials, row));
     visitChunks(partials, logic::mergeChunk);
   }
 
