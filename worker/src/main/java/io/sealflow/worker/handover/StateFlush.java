@@ -1,14 +1,15 @@
 package io.sealflow.worker.handover;
 
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * Keeps the checkpoint of a running parent recent and its changed state small, so that little is
- * left to write, copy and restore during the pause. Each cycle writes the changed state to runs if
- * there is much of it, and then takes a checkpoint.
+ * left to write, copy and restore during the pause. State that the input changes quickly is not
+ * written to runs, and stays in the checkpoint (journal/resharding.md).
  */
 final class StateFlush {
   /**
@@ -16,50 +17,45 @@ final class StateFlush {
    */
   private static final long MAX_DIRTY_BYTES = 32 << 20;
 
-  /**
-   * Active keys change again, so a write ends when the changed state has not fallen by this much
-   * for {@link #STALL_NANOS}.
-   */
-  private static final long MIN_PROGRESS_BYTES = 2 << 20;
+  /** Above this rate, a thread can neither write the changed keys nor read them back in time. */
+  private static final long MAX_LOOKUPS_PER_SECOND = 400_000;
 
-  private static final long STALL_NANOS = Duration.ofMillis(500).toNanos();
+  /** Covers a seal step, at which a stage may apply all its rows. */
+  private static final Duration MEASUREMENT_PERIOD = Duration.ofSeconds(1);
+
+  /** A pass that leaves more of the changed state has written mostly active keys. */
+  private static final double MAX_REMAINING_SHARE = 0.75;
+
   private static final long MIN_CYCLE_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** State that is still large after this many cycles consists of active keys. */
-  private static final int MAX_AWAITED_CYCLE_COUNT = 4;
 
   /** A flush only shortens the pause, so a slow one is not awaited for longer. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(90).toNanos();
 
   private enum Step {
-    WAITING,
+    MEASURING,
     WRITING,
-    CHECKPOINTING
+    CHECKPOINTING,
+    WAITING
   }
 
   private final StageEngine engine;
   private final Checkpointer checkpointer;
   private final long startNanos;
-  private Step step = Step.WAITING;
-  private long nextCycleNanos;
-  private int cycleCount;
-
-  // The least changed state of this cycle, and when it was reached.
-  private long minDirtyBytes;
-  private long minDirtyNanos;
-
+  private final long startLookupCount;
+  private Step step = Step.MEASURING;
+  private long passStartDirtyBytes;
   private long checkpointNumber;
+  private long nextCheckpointNanos;
   private boolean isComplete;
 
   StateFlush(StageEngine engine, Checkpointer checkpointer, long nowNanos) {
     this.engine = engine;
     this.checkpointer = checkpointer;
     startNanos = nowNanos;
-    nextCycleNanos = nowNanos;
-    engine.setHandoverPending(true);
+    startLookupCount = getStatistics().lookupCount();
   }
 
-  /** Returns whether further cycles would not shorten the pause. */
+  /** Returns whether further work would not shorten the pause. */
   boolean isComplete() {
     return isComplete;
   }
@@ -67,46 +63,75 @@ final class StateFlush {
   /** Returns whether the replica has a checkpoint to write. */
   boolean advance(long nowNanos) {
     isComplete |= checkpointer.isDiskFull() || nowNanos - startNanos > TIMEOUT_NANOS;
-    if (step == Step.WAITING && nowNanos - nextCycleNanos >= 0) {
-      beginCycle(nowNanos);
+    switch (step) {
+      case MEASURING -> advanceMeasurement(nowNanos - startNanos);
+      case WRITING -> advancePass();
+      case CHECKPOINTING -> {
+        return advanceCheckpoint(nowNanos);
+      }
+      case WAITING -> {
+        if (nowNanos - nextCheckpointNanos >= 0) {
+          beginCheckpoint();
+        }
+      }
     }
-    if (step == Step.WRITING && !isWriting(nowNanos)) {
-      step = Step.CHECKPOINTING;
-      checkpointNumber = checkpointer.getStartedCount() + 1;
+    return false;
+  }
+
+  private void advanceMeasurement(long elapsedNanos) {
+    if (engine.getDirtyBytes() <= MAX_DIRTY_BYTES && getStatistics().diskBytes() == 0) {
+      beginCheckpoint();
+    } else if (elapsedNanos >= MEASUREMENT_PERIOD.toNanos()) {
+      double lookupsPerSecond =
+          (double) (getStatistics().lookupCount() - startLookupCount) * 1e9 / (double) elapsedNanos;
+      if (lookupsPerSecond <= MAX_LOOKUPS_PER_SECOND) {
+        beginPass();
+      } else {
+        beginCheckpoint();
+      }
     }
-    if (step != Step.CHECKPOINTING) {
-      return false;
+  }
+
+  private StateStatistics getStatistics() {
+    return engine.getStateStatistics().values().stream()
+        .reduce(new StateStatistics(0, 0, 0, 0), StateStatistics::addStatistics);
+  }
+
+  private void beginPass() {
+    step = Step.WRITING;
+    passStartDirtyBytes = engine.getDirtyBytes();
+    engine.setHandoverPending(false);
+    engine.setHandoverPending(true);
+  }
+
+  private void advancePass() {
+    if (engine.isFlushing()) {
+      return;
     }
+    long dirtyBytes = engine.getDirtyBytes();
+    if (dirtyBytes > MAX_DIRTY_BYTES / 2
+        && (double) dirtyBytes <= MAX_REMAINING_SHARE * (double) passStartDirtyBytes) {
+      beginPass();
+    } else {
+      beginCheckpoint();
+    }
+  }
+
+  private void beginCheckpoint() {
+    step = Step.CHECKPOINTING;
+    checkpointNumber = checkpointer.getStartedCount() + 1;
+  }
+
+  private boolean advanceCheckpoint(long nowNanos) {
     if (checkpointer.getInstalledNumber() < checkpointNumber
         && !checkpointer.isCheckpointCurrent(List.of())) {
       checkpointer.expediteCheckpoint(List.of());
       return true;
     }
     step = Step.WAITING;
-    isComplete |=
-        ++cycleCount >= MAX_AWAITED_CYCLE_COUNT || engine.getDirtyBytes() <= MAX_DIRTY_BYTES;
+    nextCheckpointNanos = nowNanos + MIN_CYCLE_NANOS;
+    isComplete = true;
     return false;
-  }
-
-  private void beginCycle(long nowNanos) {
-    step = Step.WRITING;
-    nextCycleNanos = nowNanos + MIN_CYCLE_NANOS;
-    minDirtyBytes = engine.getDirtyBytes();
-    minDirtyNanos = nowNanos;
-    if (minDirtyBytes > MAX_DIRTY_BYTES / 2) {
-      // This restarts the engine's pass over its changed state.
-      engine.setHandoverPending(false);
-      engine.setHandoverPending(true);
-    }
-  }
-
-  private boolean isWriting(long nowNanos) {
-    long dirtyBytes = engine.getDirtyBytes();
-    if (dirtyBytes < minDirtyBytes - MIN_PROGRESS_BYTES) {
-      minDirtyBytes = dirtyBytes;
-      minDirtyNanos = nowNanos;
-    }
-    return dirtyBytes > MAX_DIRTY_BYTES / 2 && nowNanos - minDirtyNanos < STALL_NANOS;
   }
 
   void close() {
