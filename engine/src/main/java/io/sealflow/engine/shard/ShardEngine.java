@@ -23,6 +23,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.engine.InheritedState;
 import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.MemoryBudget;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -414,6 +415,11 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
+  public RetainedState retainState() {
+    return snapshots.retainState();
+  }
+
+  @Override
   public List<String> getSpillFiles() {
     return Stream.concat(
             getBuffers().flatMap(buffer -> buffer.getSpillFiles().stream()),
@@ -431,6 +437,11 @@ public final class ShardEngine implements StageEngine {
   @Override
   public void setHandoverPending(boolean isPending) {
     cache.setHandoverPending(isPending);
+  }
+
+  @Override
+  public boolean isFlushing() {
+    return cache.isFlushing();
   }
 
   @Override
