@@ -50,6 +50,7 @@ final class HeapMonitor {
   private final long workerCount;
   private long lastCheckNanos = System.nanoTime();
   private long dropCount;
+  private long retainedBytes;
   private boolean hasWarned;
 
   /** Creates the monitor of a process, whose event loops may all call it. */
@@ -98,11 +99,18 @@ final class HeapMonitor {
    * Collects now, when little is live, so that a restore reuses the pages of the state that it
    * replaces. New pages would double the resident memory, and their faults would slow the restore.
    * It waits until each worker has called it.
+   *
+   * @param workerRetainedBytes the state that is not dropped, and that would lengthen a collection
    */
-  synchronized void collectDroppedState() {
-    if (++dropCount % workerCount == 0 && getUsedBytes() >= MIN_DROPPED_BYTES) {
+  synchronized void collectDroppedState(long workerRetainedBytes) {
+    retainedBytes += workerRetainedBytes;
+    if (++dropCount % workerCount != 0) {
+      return;
+    }
+    if (retainedBytes < MIN_DROPPED_BYTES && getUsedBytes() - retainedBytes >= MIN_DROPPED_BYTES) {
       collectGarbage();
     }
+    retainedBytes = 0;
   }
 
   private long getUsedBytes() {

@@ -169,6 +169,11 @@ public final class NodeAssembly {
     return Optional.ofNullable(worker).map(WorkerRole::getStatePool);
   }
 
+  /** See {@link WorkerRole#getRetainedBytes}. */
+  long getRetainedBytes() {
+    return worker == null ? 0 : worker.getRetainedBytes();
+  }
+
   public List<ShardStatus> getShardStatuses() {
     return worker == null ? List.of() : worker.getShardStatuses();
   }

@@ -278,7 +278,7 @@ public final class NodeServer {
     }
     // The worker role, which listens first, has dropped the state of the replaced version.
     if (node.roles().contains(NodeRole.WORKER) && !change.getUpdated(Handover.class).isEmpty()) {
-      heapMonitor.collectDroppedState();
+      heapMonitor.collectDroppedState(Objects.requireNonNull(assembly).getRetainedBytes());
     }
   }
 

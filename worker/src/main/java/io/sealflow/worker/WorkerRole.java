@@ -273,6 +273,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     return resources.memory().budget().getStatePool();
   }
 
+  /** Returns the heap of the state that the replaced version hands over in memory. */
+  public long getRetainedBytes() {
+    return shards.getRetainedBytes();
+  }
+
   /** Returns the size of the largest checkpoint, without its spill files. */
   public long getMaxStateBytes() {
     return getReports().mapToLong(ShardReport::getStateBytes).max().orElse(0);
