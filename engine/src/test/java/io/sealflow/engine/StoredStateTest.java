@@ -93,6 +93,7 @@ class StoredStateTest {
         "aggregate, input: named, by: [level, rest, hour], compute: {total: sum(value), last: max(name)}",
         "aggregate, input: named, by: [rest, hour], compute: {cards: count(distinct name)}",
         "threshold, input: named, by: [key, hour], when: sum(value) > 60, order_by: [time], release: prefix, select: {at: time}",
+        "aggregate, input: named, by: [name, level, rest], sliding: {time: time, size: 4s, every: 2s}, compute: {total: sum(value)}",
         "top, input: named, by: [name, hour], order_by: [value, time], limit: 2",
         "custom, class: io.sealflow.engine.SharedSlotsTest$Counter, parameters: {expiry: 4000, clears_at: 3}, inputs: {events: named}, outputs: {counts: {name: string, count: int64, previous: string}}, order_by: [time, value], release: prefix, paths: [{from: events, to: counts, label: OW, gate: [name], preserves: [name]}]"
       })

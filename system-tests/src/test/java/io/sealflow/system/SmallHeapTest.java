@@ -16,6 +16,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,6 +81,42 @@ class SmallHeapTest {
     }
   }
 
+  /** The objects of one batch exceed the heap. */
+  public static final class Sketch implements Component {
+    private static final int REGISTER_COUNT = 128 << 10;
+    private static final Codec<ByteBuffer> CODEC =
+        new Codec<>() {
+          @Override
+          public void write(ByteBuffer registers, DataOutput output) throws IOException {
+            output.write(registers.array());
+          }
+
+          @Override
+          public ByteBuffer read(DataInput input) throws IOException {
+            byte[] registers = new byte[REGISTER_COUNT];
+            input.readFully(registers);
+            return ByteBuffer.wrap(registers);
+          }
+        };
+
+    private ObjectSlot<ByteBuffer> registers;
+    private Output repeats;
+
+    @Override
+    public void configure(Configuration configuration) {
+      registers = configuration.declareObject("registers", CODEC);
+      repeats = configuration.getOutput("repeats");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      if (state.getObject(registers) != null) {
+        repeats.emit();
+      }
+      state.setObject(registers, ByteBuffer.allocate(REGISTER_COUNT));
+    }
+  }
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -123,6 +160,14 @@ class SmallHeapTest {
 
   @Test
   void objectsThatExceedTheirEstimateEndNoWorker() throws InterruptedException {
+    assertThat(findRepeatedKeys(Histogram.class, 200))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, 200).mapToObj(index -> index * KEYS_PER_BATCH).toList());
+  }
+
+  /** Sends new keys, of which the first of each batch repeats, and releases all by one seal. */
+  private List<Object> findRepeatedKeys(Class<? extends Component> componentClass, int batchCount)
+      throws InterruptedException {
     String text =
         """
         pipeline: histograms
@@ -139,8 +184,7 @@ class SmallHeapTest {
             paths: [{from: events, to: repeats, label: OW, gate: [key], preserves: [key]}]
         sinks: [histograms.repeats]
         """
-            .formatted(Histogram.class.getName());
-    int batchCount = 200;
+            .formatted(componentClass.getName());
     ClusterLayout layout = new ClusterLayout(3, 3, 3, 0, Map.of("memory", "160MiB"));
     try (var pipeline = new DeployedPipeline(LocalCluster.start(directory, layout), text, 1)) {
       Producer producer = pipeline.openProducers("events", 1).getFirst();
@@ -154,11 +198,14 @@ class SmallHeapTest {
       }
       producer.seal(2).join();
 
-      assertThat(pipeline.readDrained("histograms.repeats"))
-          .map(List::getFirst)
-          .containsExactlyInAnyOrderElementsOf(
-              LongStream.range(0, batchCount).mapToObj(index -> index * KEYS_PER_BATCH).toList());
+      return pipeline.readDrained("histograms.repeats").stream().map(List::getFirst).toList();
     }
+  }
+
+  @Test
+  void batchOfLargeObjectsEndsNoWorker() throws InterruptedException {
+    assertThat(findRepeatedKeys(Sketch.class, 4))
+        .containsExactlyInAnyOrder(0L, 1000L, 2000L, 3000L);
   }
 
   private static String formatKey(long key) {

@@ -3,14 +3,13 @@ package io.sealflow.operators.aggregate;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.expression.ValueVector;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
+import io.sealflow.operators.state.SortedKeys;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -33,7 +32,6 @@ final class PaneMerger {
   private final AggregateState paneAggregates;
   private final Map<Expression.Aggregate, SlidingDistinctCount> distinctCounts;
   private final SlidingResults results;
-  private final Schema keySchema;
   private final AggregateState aggregates;
 
   /** The number of merged panes that have the group. */
@@ -62,7 +60,7 @@ final class PaneMerger {
     this.inheritedWindows = inheritedWindows;
     this.paneAggregates = paneAggregates;
     this.results = results;
-    keySchema = Gate.of(component.signature()).getSchema();
+    Schema keySchema = Gate.of(component.signature()).getSchema();
     StateLayout layout = new StateLayout();
     aggregates = AggregateState.createMergeTarget(list, layout);
     paneCountWord = layout.addWord("pane count");
@@ -168,18 +166,16 @@ final class PaneMerger {
    * cheap.
    */
   private void planScan(long window, WindowAdvance advance) {
-    BatchBuilder visibleKeys = new BatchBuilder(keySchema);
+    SortedKeys visibleKeys = new SortedKeys(totals);
     slices.addAll(
         totals.planVisit(
             NO_WINDOW,
             (slots, keySupplier) -> {
               Batch keys = keySupplier.get();
               int[] visible = results.findVisibleRows(window, keys, readValues(slots, keys));
-              for (int row : advance.selectClosingRows(window, keys, visible)) {
-                visibleKeys.addRange(keys, row, row + 1);
-              }
+              visibleKeys.addKeys(keys, advance.selectClosingRows(window, keys, visible));
             }));
-    slices.add(() -> planOutput(window, visibleKeys.build()));
+    slices.add(() -> planOutput(window, visibleKeys));
   }
 
   private List<ValueVector> readValues(Slots slots, Batch keys) {
@@ -188,23 +184,23 @@ final class PaneMerger {
     return aggregates.readValues(slots, counts);
   }
 
-  private void planOutput(long window, Batch keys) {
-    int[] order = CanonicalOrder.sortRows(keys);
-    for (int chunk = 0; chunk < order.length; chunk += Slots.CHUNK_ROW_COUNT) {
-      int from = chunk;
-      slices.add(
-          () -> {
-            Batch sorted =
-                keys.gather(order, from, Math.min(order.length, from + Slots.CHUNK_ROW_COUNT));
-            results.emitRows(window, sorted, readValues(totals.find(sorted), sorted));
-          });
-    }
+  private void planOutput(long window, SortedKeys keys) {
+    BooleanSupplier output =
+        keys.visitKeys(
+            sorted -> results.emitRows(window, sorted, readValues(totals.find(sorted), sorted)));
+    slices.add(() -> repeatSlice(output));
     distinctCounts.values().forEach(count -> count.planRemoval(slices));
     if (aggregates.isInvertible()) {
       planMerge(paneTable, window, -1);
       planMerge(inheritedWindows, window, -1);
     } else {
       slices.add(totals::clear);
+    }
+  }
+
+  private void repeatSlice(BooleanSupplier work) {
+    if (!work.getAsBoolean()) {
+      slices.addFirst(() -> repeatSlice(work));
     }
   }
 }

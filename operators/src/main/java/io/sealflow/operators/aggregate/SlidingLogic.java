@@ -47,6 +47,9 @@ final class SlidingLogic implements OperatorLogic {
    */
   private static final int MAX_WINDOWS_PER_DISTINCT_VALUE = 8;
 
+  /** A chunk can add a partition for each row and each of its windows. */
+  private static final int WINDOWS_PER_EVICTION = 16;
+
   private final OperatorContext context;
   private final Panes panes;
   private final AggregateState aggregates;
@@ -149,6 +152,9 @@ final class SlidingLogic implements OperatorLogic {
       }
       Slots slots = table.findOrInsert(keys);
       aggregates.addRows(slots, arguments.withRows(numbered), false);
+      if (offset % WINDOWS_PER_EVICTION == WINDOWS_PER_EVICTION - 1) {
+        table.evictExcess();
+      }
     }
     if (!failures.isEmpty()) {
       context.reportFailures(0, panes.appendPane(rows, 0), failures);

@@ -5,6 +5,7 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.ChunkLimiter;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
@@ -16,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides input into chunks, and closes the tables of an {@link OperatorLogic}. */
 public class KeyedOperator implements StatefulOperator {
@@ -28,6 +30,10 @@ public class KeyedOperator implements StatefulOperator {
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
   private final KeySampler sampler = new KeySampler();
+
+  /** Created late, because the owner of a borrowed table may follow this operator. */
+  private @Nullable ChunkLimiter limiter;
+
   private boolean isSpeculative;
   private BooleanSupplier close = () -> true;
 
@@ -57,8 +63,22 @@ public class KeyedOperator implements StatefulOperator {
     if (!isSpeculative) {
       sampleKeys(input, rows);
     }
-    visitChunks(
-        rows.retainColumns(readColumns.get(input)), chunk -> logic.processChunk(input, chunk));
+    Rows readRows = rows.retainColumns(readColumns.get(input));
+    if (isSpeculative) {
+      // A speculation reads the state between its calls, and its partitions are small.
+      visitChunks(readRows, chunk -> logic.processChunk(input, chunk));
+      return;
+    }
+    if (limiter == null) {
+      limiter = new ChunkLimiter(getTables().stream().map(NamedTable::table).toList());
+    }
+    ArrayArena arena = CHUNK_ARENA.get();
+    for (int from = 0, to; from < readRows.getRowCount(); from = to) {
+      to = Math.min(readRows.getRowCount(), from + limiter.beginChunk());
+      arena.reset();
+      logic.processChunk(input, readRows.slice(from, to, arena));
+      limiter.endChunk(to - from);
+    }
   }
 
   private void sampleKeys(int input, Rows rows) {

@@ -22,6 +22,9 @@ final class ObjectSizes {
   private static final int OPAQUE_HEADER_BYTES = 64;
   private static final int MAX_SAMPLE_COUNT = 256;
 
+  /** These samples need no credit, because a few large objects can fill the heap. */
+  private static final long MIN_SAMPLE_COUNT = 4;
+
   // Each probed row pays for some encoded bytes, so sampling has a bounded cost for each row.
   private static final int CREDIT_BYTES_PER_ROW = 4;
   private static final int FIXED_SAMPLE_COST_BYTES = 256;
@@ -62,6 +65,9 @@ final class ObjectSizes {
   /** Encodes the opaque objects of as many random slots as {@code rowCount} probed rows pay for. */
   void sampleObjects(SlotStore store, int rowCount) {
     creditBytes += (long) CREDIT_BYTES_PER_ROW * rowCount;
+    if (sampleCount < MIN_SAMPLE_COUNT) {
+      creditBytes = Math.max(creditBytes, MIN_SAMPLE_COUNT * FIXED_SAMPLE_COST_BYTES);
+    }
     for (; creditBytes > 0; creditBytes -= FIXED_SAMPLE_COST_BYTES) {
       int page = random.nextInt(store.getSlotNumberLimit() >>> store.pageShift);
       int slot =

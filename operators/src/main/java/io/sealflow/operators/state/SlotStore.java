@@ -350,6 +350,10 @@ final class SlotStore {
         : estimateBytes(evictedCount, 0) + keyStrings.getByteCount() * evictedCount / slotCount;
   }
 
+  long estimateMeanSlotBytes() {
+    return estimateBytes() / Math.max(1, slotCount);
+  }
+
   long getSlotBytes() {
     return estimateBytes(1, 0) + REFERENCE_BYTES * objectStride;
   }
