@@ -1,8 +1,10 @@
 package io.sealflow.client;
 
 import io.sealflow.logclient.writer.QuorumWriter;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
+import io.sealflow.protocol.topology.Source;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ final class ResendProgress {
   private final QuorumWriter writer;
   private final ProducerOptions options;
   private final SealMap initialMarks;
+  private final long initialSequence;
   private boolean isResending;
 
   /** The first request whose events are all later than the restore. */
@@ -22,6 +25,7 @@ final class ResendProgress {
     this.writer = writer;
     this.options = options;
     initialMarks = writer.getCommittedState().marks();
+    initialSequence = writer.getCommittedState().lastSequence();
     isResending = writer.getRestoreMillis() != 0;
   }
 
@@ -50,11 +54,21 @@ final class ResendProgress {
     }
   }
 
-  /** A producer that seals by itself says with each seal what it will not resend. */
+  /**
+   * A producer that seals by itself says with each seal what it will not resend. Where no window
+   * waits, the first event shows that the producer knows where to continue.
+   */
   void handleCommit() {
-    if (isResending
-        && options.autoSeal() != ProducerOptions.AutoSeal.WALL_CLOCK
-        && !initialMarks.covers(writer.getCommittedState().marks())) {
+    if (!isResending) {
+      return;
+    }
+    ProducerState state = writer.getCommittedState();
+    Source source = writer.getSource();
+    boolean holdsNoWindow = source.seal() == null || source.isSelfSealing();
+    if (holdsNoWindow
+        ? state.lastSequence() > initialSequence
+        : options.autoSeal() != ProducerOptions.AutoSeal.WALL_CLOCK
+            && !initialMarks.covers(state.marks())) {
       finishResend();
     }
   }

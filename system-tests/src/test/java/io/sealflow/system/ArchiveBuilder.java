@@ -93,6 +93,7 @@ final class ArchiveBuilder {
             writeSnapshot(".1", chunks, List.of()),
             List.of(),
             Map.of(),
+            Map.of(),
             List.of(),
             List.of(),
             IntStream.range(0, increments.size())

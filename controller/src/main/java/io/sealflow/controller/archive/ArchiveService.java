@@ -56,7 +56,6 @@ public final class ArchiveService {
   private boolean isFenced;
   private boolean isRunning;
   private long nextStartNanos;
-  private long nextUploadNanos;
 
   /** When the state of the latest restore point of this term was captured, or one was first due. */
   private long currentNanos;
@@ -71,7 +70,7 @@ public final class ArchiveService {
     startVersion = metadata.getVersion();
     currentNanos = context.getLoop().getMonotonicNanos();
     nextStartNanos = currentNanos;
-    nextUploadNanos = currentNanos;
+
     context.getLoop().scheduleRepeating(TICK, this::onTick);
     context.setCallHandler(CreateRestorePoint.class, (_, call) -> handleBackup(call));
     context.getProblems().addFinder(Problem.Kind.ARCHIVE, this::findProblems);
@@ -112,8 +111,7 @@ public final class ArchiveService {
     if (metadata.getDeployment() == null) {
       currentNanos = nowNanos;
     }
-    if (archiver != null && metadata.getDeployment() != null && nowNanos >= nextUploadNanos) {
-      nextUploadNanos = nowNanos + RETRY_DELAY.toNanos();
+    if (archiver != null && metadata.getDeployment() != null) {
       archiver.getCheckpoints().startUploads();
     }
     if (isRunning || isFenced || nowNanos < nextStartNanos) {
@@ -133,8 +131,13 @@ public final class ArchiveService {
                     calls.forEach(call -> call.reply(summarizePoint(point)));
                   }),
           calls,
-          period);
+          getPeriod());
     }
+  }
+
+  /** Each restore point lets a full journal be truncated. */
+  private Duration getPeriod() {
+    return context.getProblems().hasProblem(Problem.Kind.JOURNAL_FULL) ? TICK : period;
   }
 
   /** The number of the timeline makes the ids of this term unique. */
@@ -168,7 +171,9 @@ public final class ArchiveService {
         },
         thrown -> {
           isRunning = false;
-          nextStartNanos = context.getLoop().getMonotonicNanos() + RETRY_DELAY.toNanos();
+          nextStartNanos =
+              context.getLoop().getMonotonicNanos()
+                  + (archiver == null ? RETRY_DELAY : TICK).toNanos();
           waitingCalls.addAll(calls);
           setFailure(String.valueOf(thrown.getMessage()));
           if (thrown instanceof ArchiveConflictException) {

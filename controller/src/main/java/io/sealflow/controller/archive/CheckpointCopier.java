@@ -40,7 +40,7 @@ final class CheckpointCopier {
   /** A replica whose checkpoints stay behind both peers' for this long is no longer the source. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(60).toNanos();
 
-  /** A shard is tried once a second, and on each replica in turn. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int LASTING_FAILURE_COUNT = 30;
 
   private static final class Shard {
@@ -53,6 +53,7 @@ final class CheckpointCopier {
     int preferredNode = -1;
     int failureCount;
     long currentNanos;
+    long checkedNanos = Long.MIN_VALUE;
     boolean isUploading;
     @Nullable String failure;
   }
@@ -112,11 +113,15 @@ final class CheckpointCopier {
   }
 
   void startUploads() {
-    discardOutdatedCopies();
     for (ShardPlacement placement : metadata.getActivePlacements()) {
       Shard shard = getShard(placement.getKey());
+      if (shard.isUploading
+          || (shard.latest != null && !reports.hasNewCheckpoint(placement, shard.checkedNanos))) {
+        continue;
+      }
+      shard.checkedNanos = context.getLoop().getMonotonicNanos();
       Map<Integer, ShardStatus.Checkpoint> positions = reports.getUsableCheckpoints(placement);
-      if (!shard.isUploading && !positions.isEmpty()) {
+      if (!positions.isEmpty()) {
         int nodeId = selectNode(shard, positions, placement.stage() + placement.shard());
         byte[] position = encodePosition(placement, requireNonNull(positions.get(nodeId)));
         if (shard.latest == null || !Arrays.equals(position, shard.copiedPosition)) {
@@ -174,8 +179,9 @@ final class CheckpointCopier {
           shard.failureCount = 0;
         },
         failure -> {
-          shard.isUploading = false;
+          context.getLoop().schedule(RETRY_DELAY, () -> shard.isUploading = false);
           shard.failure = failure.getMessage();
+          shard.checkedNanos = Long.MIN_VALUE;
           if (++shard.failureCount % Replication.REPLICA_COUNT == 0) {
             shard.preferredNode = -1;
           }

@@ -22,7 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -36,9 +36,26 @@ final class LogEndReader {
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(240);
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
+  /** Replicas that have restarted get this long to commit again what they had stored. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * The end of a log.
+   *
+   * @param offset the entries below it are committed
+   * @param deliveredOffset covers the delivered entries. It is greater only in a computed log whose
+   *     replicas have yet to commit them again, and whose input yields them again after a restore
+   */
+  record End(long offset, long deliveredOffset) {
+    static End ofOffset(long offset) {
+      return new End(offset, offset);
+    }
+  }
+
   private static final class Query {
-    final CompletableFuture<Map<LogId, Long>> result = new CompletableFuture<>();
-    final Map<LogId, Long> ends = new TreeMap<>();
+    final CompletableFuture<Map<LogId, End>> result = new CompletableFuture<>();
+    long startNanos;
+    final Map<LogId, End> ends = new TreeMap<>();
 
     /** By log whose end is unknown, and by node. */
     final Map<LogId, Map<Integer, ReplicaEnd>> reports = new TreeMap<>();
@@ -62,10 +79,10 @@ final class LogEndReader {
   }
 
   /** Returns the end of the open epoch of {@code earlier} in {@code later}, if it has one there. */
-  static OptionalLong findEpochEnd(WrittenLog earlier, WrittenLog later) {
+  private static Optional<Long> findEpochEnd(WrittenLog earlier, WrittenLog later) {
     Segment open = earlier.getOpenSegment();
     if (open == null) {
-      return OptionalLong.of(earlier.baseOffset());
+      return Optional.of(earlier.baseOffset());
     }
     return Stream.concat(
             later.segments().stream()
@@ -73,12 +90,11 @@ final class LogEndReader {
                     each -> each.epoch() > open.epoch() && each.epoch() != WrittenLog.LOST_EPOCH)
                 .map(Segment::startOffset),
             Stream.of(later.baseOffset()).filter(_ -> later.getOpenSegment() == null))
-        .mapToLong(Long::longValue)
         .findFirst();
   }
 
   /** {@code logs} must not be computed logs that have ended. */
-  CompletableFuture<Map<LogId, Long>> readEnds(Collection<LogId> logs) {
+  CompletableFuture<Map<LogId, End>> readEnds(Collection<LogId> logs) {
     Query query = new Query();
     for (LogId log : logs) {
       query.reports.put(log, new TreeMap<>());
@@ -86,16 +102,17 @@ final class LogEndReader {
     }
     long queryId = context.getLoop().getRandom().nextLong();
     queries.put(queryId, query);
-    poll(queryId, MIN_POLL_DELAY, context.getLoop().getMonotonicNanos() + TIMEOUT.toNanos());
+    query.startNanos = context.getLoop().getMonotonicNanos();
+    poll(queryId, MIN_POLL_DELAY);
     return query.result;
   }
 
-  private void poll(long queryId, Duration delay, long deadlineNanos) {
+  private void poll(long queryId, Duration delay) {
     Query query = queries.get(queryId);
     if (query == null || resolveLogs(queryId, query, List.copyOf(query.reports.keySet()))) {
       return;
     }
-    if (context.getLoop().getMonotonicNanos() > deadlineNanos) {
+    if (hasLasted(query, TIMEOUT)) {
       queries.remove(queryId);
       LogId log = query.reports.keySet().iterator().next();
       query.result.completeExceptionally(
@@ -111,7 +128,11 @@ final class LogEndReader {
     logsByNode.forEach(
         (nodeId, logs) -> context.getNetwork().getPeer(nodeId).send(new QueryEnds(queryId, logs)));
     Duration nextDelay = Collections.min(List.of(delay.multipliedBy(2), MAX_POLL_DELAY));
-    context.getLoop().schedule(delay, () -> poll(queryId, nextDelay, deadlineNanos));
+    context.getLoop().schedule(delay, () -> poll(queryId, nextDelay));
+  }
+
+  private boolean hasLasted(Query query, Duration duration) {
+    return context.getLoop().getMonotonicNanos() - query.startNanos > duration.toNanos();
   }
 
   private void handleEnds(Peer peer, ReplicaEnds reply) {
@@ -145,13 +166,13 @@ final class LogEndReader {
   private boolean resolveLogs(long queryId, Query query, List<LogId> logs) {
     for (LogId log : logs) {
       Map<Integer, ReplicaEnd> reports = requireNonNull(query.reports.get(log));
-      OptionalLong end =
+      Optional<End> end =
           metadata.getVersions().topology().hasComputedLogs(log.group())
-              ? findComputedEnd(log, reports)
+              ? findComputedEnd(log, reports, hasLasted(query, RECOVERY_TIMEOUT))
               : findWrittenEnd(requireNonNull(query.records.get(log)), reports);
       if (end.isPresent()) {
         query.reports.remove(log);
-        query.ends.put(log, end.getAsLong());
+        query.ends.put(log, end.get());
       }
     }
     if (query.reports.isEmpty()) {
@@ -161,11 +182,11 @@ final class LogEndReader {
     return query.reports.isEmpty();
   }
 
-  private OptionalLong findWrittenEnd(WrittenLog atStart, Map<Integer, ReplicaEnd> reports) {
+  private Optional<End> findWrittenEnd(WrittenLog atStart, Map<Integer, ReplicaEnd> reports) {
     WrittenLog log = metadata.getWrittenLog(atStart.id());
-    OptionalLong epochEnd = findEpochEnd(atStart, log);
+    Optional<Long> epochEnd = findEpochEnd(atStart, log);
     if (epochEnd.isPresent()) {
-      return epochEnd;
+      return epochEnd.map(End::ofOffset);
     }
     Segment open = requireNonNull(log.getOpenSegment());
     reports.values().removeIf(report -> report.segmentNumber() != open.number());
@@ -174,16 +195,20 @@ final class LogEndReader {
     covered.values().removeIf(report -> report.storedOffset() > committedOffset);
     long intactCount = covered.values().stream().filter(ReplicaEnd::isIntact).count();
     return open.isCoveredBy(covered.keySet(), intactCount)
-        ? OptionalLong.of(Math.max(committedOffset, log.baseOffset()))
-        : OptionalLong.empty();
+        ? Optional.of(End.ofOffset(Math.max(committedOffset, log.baseOffset())))
+        : Optional.empty();
   }
 
-  /** A replica that has stopped never ends its recovery, but must not block the archive. */
-  private OptionalLong findComputedEnd(LogId log, Map<Integer, ReplicaEnd> reports) {
+  /**
+   * A replica that has stopped never ends its recovery. Nor may one with a full journal before a
+   * truncation, which waits for this query.
+   */
+  private Optional<End> findComputedEnd(
+      LogId log, Map<Integer, ReplicaEnd> reports, boolean isOverdue) {
     int stage = metadata.getVersions().topology().outputs().get(log.group().index()).stage();
+    reports.keySet().retainAll(metadata.getShardNodes(stage, log.index()));
     List<ReplicaEnd> known =
-        metadata.getShardNodes(stage, log.index()).stream()
-            .filter(reports::containsKey)
+        reports.keySet().stream()
             .filter(
                 nodeId ->
                     requireNonNull(reports.get(nodeId)).isIntact()
@@ -192,9 +217,14 @@ final class LogEndReader {
             .toList();
     long committedOffset = getCommittedOffset(known);
     long coveredCount = known.stream().filter(end -> end.storedOffset() <= committedOffset).count();
-    return coveredCount >= Replication.QUORUM || known.size() >= Replication.REPLICA_COUNT
-        ? OptionalLong.of(committedOffset)
-        : OptionalLong.empty();
+    if (coveredCount >= Replication.QUORUM || known.size() >= Replication.REPLICA_COUNT) {
+      return Optional.of(End.ofOffset(committedOffset));
+    }
+    long storedOffset =
+        reports.values().stream().mapToLong(ReplicaEnd::storedOffset).max().orElse(0);
+    return isOverdue && reports.size() >= Replication.QUORUM
+        ? Optional.of(new End(getCommittedOffset(reports.values()), storedOffset))
+        : Optional.empty();
   }
 
   private static long getCommittedOffset(Collection<ReplicaEnd> reports) {

@@ -61,11 +61,13 @@ final class PointCapture {
    * A consistent state.
    *
    * @param logEnds of the logs that have entries
+   * @param deliveredEnds see {@link RestorePoint#deliveredEnds}
    */
   record State(
       long timeMillis,
       ClusterMetadata metadata,
       Map<LogId, Long> logEnds,
+      Map<LogId, Long> deliveredEnds,
       Map<LogId, LogMessages.Checkpoint> producerStates,
       List<ArchivedCheckpoint> checkpoints) {}
 
@@ -77,6 +79,7 @@ final class PointCapture {
   private final long startVersion;
   private final List<MetadataSnapshot.Entry> subscriptions;
   private final Map<LogId, Long> logEnds = new TreeMap<>();
+  private final Map<LogId, Long> deliveredEnds = new TreeMap<>();
   private final Map<LogId, LogMessages.Checkpoint> producerStates = new TreeMap<>();
   private final ClusterMetadata captured = new ClusterMetadata();
 
@@ -103,9 +106,11 @@ final class PointCapture {
 
   CompletableFuture<State> captureState(ProducerStateReader stateReader) {
     requireSameStructure();
+    requireUsableCheckpoints(metadata);
     Iterator<StageOrder.Level> levels = StageOrder.computeLevels(metadata.getVersions()).iterator();
-    return stateReader
-        .readStates()
+    // This commit follows any truncation that began before the pause.
+    return confirmLeadership()
+        .thenCompose(_ -> stateReader.readStates())
         .thenAccept(producerStates::putAll)
         .thenCompose(_ -> Futures.runForEach(levels, 1, this::captureLevel))
         .thenCompose(_ -> confirmLeadership())
@@ -114,9 +119,13 @@ final class PointCapture {
         .thenApply(
             _ -> {
               requireSameStructure();
-              requireUsableCheckpoints();
+              requireUsableCheckpoints(captured);
               logEnds.values().removeIf(offset -> offset == 0);
-              return new State(timeMillis, captured, logEnds, producerStates, checkpoints);
+              deliveredEnds
+                  .entrySet()
+                  .removeIf(end -> end.getValue() <= logEnds.getOrDefault(end.getKey(), 0L));
+              return new State(
+                  timeMillis, captured, logEnds, deliveredEnds, producerStates, checkpoints);
             });
   }
 
@@ -193,7 +202,9 @@ final class PointCapture {
       }
     }
     for (MetadataSnapshot.Entry entry : subscriptions) {
-      ((SinkSubscription) entry.record()).positions().forEach(it -> addEnd(it.log(), it.offset()));
+      ((SinkSubscription) entry.record())
+          .positions()
+          .forEach(it -> deliveredEnds.merge(it.log(), it.offset(), Math::max));
     }
   }
 
@@ -211,12 +222,21 @@ final class PointCapture {
       } else {
         producerStates.remove(log.id());
       }
+      long stateOffset = Math.max(log.baseOffset(), state == null ? 0 : state.offset());
+      if (stateOffset < captured.getTruncationOffset(log.id())) {
+        throw new ArchiveException("log " + log.id() + " was truncated beyond its known state");
+      }
     }
     return captureEnds(logs.stream().map(WrittenLog::id).toList());
   }
 
   private CompletableFuture<Void> captureEnds(List<LogId> logs) {
     return endReader.readEnds(logs).thenAccept(ends -> ends.forEach(this::addEnd));
+  }
+
+  private void addEnd(LogId log, LogEndReader.End end) {
+    addEnd(log, end.offset());
+    deliveredEnds.merge(log, end.deliveredOffset(), Math::max);
   }
 
   private void addEnd(LogId log, long offset) {
@@ -239,15 +259,15 @@ final class PointCapture {
     }
   }
 
-  private void requireUsableCheckpoints() {
+  private void requireUsableCheckpoints(ClusterMetadata state) {
     Map<RecordKey, ShardStatus.Checkpoint> positions = new HashMap<>();
     checkpoints.forEach(
         checkpoint -> positions.put(checkpoint.getShardKey(), checkpoint.position()));
-    PipelineVersions versions = captured.getVersions();
+    PipelineVersions versions = state.getVersions();
     for (int stage : versions.getActive().stages().toList()) {
       for (int shard : versions.getShards(stage).getLatestShards().toList()) {
         ShardStatus.Checkpoint position = positions.get(ShardPlacement.getKey(stage, shard));
-        if (!ShardRepairCheck.canResume(captured, stage, shard, position)) {
+        if (!ShardRepairCheck.canResume(state, stage, shard, position)) {
           throw new ArchiveException(
               "shard %d of stage %s has no archived checkpoint yet"
                   .formatted(shard, versions.getShards(stage).stage().name()));

@@ -126,6 +126,7 @@ final class PointWriter {
         state.logEnds().entrySet().stream()
             .map(end -> new LogPosition(end.getKey(), end.getValue()))
             .toList(),
+        state.deliveredEnds(),
         state.producerStates(),
         objectsByGroup.values().stream().flatMap(List::stream).toList(),
         state.checkpoints(),

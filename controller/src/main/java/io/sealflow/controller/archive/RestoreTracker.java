@@ -112,6 +112,7 @@ final class RestoreTracker {
 
   private List<String> getAwaitedProducers() {
     return metadata.getRecords(RecordKey.Kind.PENDING_RESEND, PendingResend.class).stream()
+        .filter(resend -> resend.holdsWindows(metadata))
         .map(
             resend ->
                 metadata.getVersions().topology().sources().get(resend.source()).name()

@@ -7,6 +7,7 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.SessionToken;
@@ -30,7 +31,6 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
-import io.sealflow.protocol.topology.Source;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -94,9 +94,7 @@ final class RestoredMetadata {
             point.timeMillis(),
             point.position().timeline().number(),
             archived.getVersions().getActive().number(),
-            point.logEnds().stream()
-                .filter(end -> end.log().group().kind() == LogGroup.Kind.OUTPUT)
-                .toList(),
+            getOutputEnds(),
             warnings));
     var downloads =
         new PendingDownloads(
@@ -107,6 +105,15 @@ final class RestoredMetadata {
       addRecord(downloads);
     }
     return snapshot.withEntries(List.copyOf(entries.values()));
+  }
+
+  private List<LogPosition> getOutputEnds() {
+    Map<LogId, Long> ends = new TreeMap<>(logEnds);
+    ends.putAll(point.deliveredEnds());
+    return ends.entrySet().stream()
+        .filter(end -> end.getKey().group().kind() == LogGroup.Kind.OUTPUT)
+        .map(end -> new LogPosition(end.getKey(), end.getValue()))
+        .toList();
   }
 
   private void addRecord(MetadataRecord record) {
@@ -175,13 +182,12 @@ final class RestoredMetadata {
         isOpen && state != null ? state.state() : log.baseState());
   }
 
-  /** The events of a self-sealing source get new times, so its windows need not wait. */
   private void addPendingResends() {
     PipelineVersions versions = archived.getVersions();
     for (int index : versions.getActive().sources()) {
-      Source source = versions.topology().sources().get(index);
+
       for (ProducerRecord producer : archived.getProducers(index)) {
-        if (producer.isMember() && source.seal() != null && !source.isSelfSealing()) {
+        if (producer.isMember()) {
           addRecord(new PendingResend(index, producer.name(), loop.getWallClockMillis()));
         }
       }

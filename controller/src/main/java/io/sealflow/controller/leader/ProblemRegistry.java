@@ -25,6 +25,11 @@ public final class ProblemRegistry {
     finders.sort(Comparator.comparing(Finder::kind));
   }
 
+  public boolean hasProblem(Problem.Kind kind) {
+    return finders.stream()
+        .anyMatch(it -> it.kind == kind && it.messages.get().findAny().isPresent());
+  }
+
   /** Answers {@link GetProblems}, and publishes the metrics. */
   public void startServing(LeaderContext context) {
     context.setCallHandler(

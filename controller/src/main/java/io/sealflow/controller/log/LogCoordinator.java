@@ -115,16 +115,16 @@ public final class LogCoordinator implements LogCloser {
         AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
     context.setCallHandler(LogRequests.DescribeLog.class, this::handleDescribe);
     context.setCallHandler(LogRequests.OpenLog.class, this::handleOpen);
-    context.setCallHandler(
-        LogRequests.RollLog.class,
-        (request, call) ->
-            getWritableLog(request.session().log(), call)
-                .openSegment(request.session(), request.session().writerId(), request, call));
+    context.setCallHandler(LogRequests.RollLog.class, this::handleRoll);
     context.setCallHandler(
         LogRequests.ReleaseLog.class,
         (request, call) ->
             getWritableLog(request.session().log(), call).releaseSegment(request, call));
-    context.setCallHandler(LogRequests.CheckRoll.class, this::handleRollCheck);
+    context.setCallHandler(
+        LogRequests.CheckRoll.class,
+        (request, call) ->
+            LostSessions.runUnlessLost(
+                context, request.session(), call, () -> handleRollCheck(request, call)));
     context.setCallHandler(
         LogMessages.ReportSilentWriters.class,
         (request, call) -> {
@@ -177,6 +177,17 @@ public final class LogCoordinator implements LogCloser {
    * A writer with one silent replica still commits, so its roll can wait. Under overload every
    * writer has one, and their rolls would add to the load. Rolls off dead nodes do not wait.
    */
+  private void handleRoll(LogRequests.RollLog request, IncomingCall<OpenedSegment> call) {
+    LogRequests.Session session = request.session();
+    LostSessions.runUnlessLost(
+        context,
+        session,
+        call,
+        () ->
+            getWritableLog(session.log(), call)
+                .openSegment(session, session.writerId(), request, call));
+  }
+
   private void handleRollCheck(
       LogRequests.CheckRoll request, IncomingCall<LogRequests.RollAdvice> call) {
     long nowNanos = context.getLoop().getMonotonicNanos();

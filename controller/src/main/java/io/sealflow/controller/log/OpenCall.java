@@ -165,7 +165,7 @@ record OpenCall(
           ControlException.Code.CONFLICT,
           PendingResend.find(metadata, log.id()) == null
               ? "a successor has opened log " + log.id()
-              : "the cluster has been restored from its archive, or a successor has opened the log; open the producer again, and resend what follows its last saved sequence number");
+              : "a successor has opened the log, or " + LostSessions.REASON);
     }
     return null;
   }

@@ -92,6 +92,11 @@ public final class SessionMonitor {
         .forEach((timeoutNanos, peers) -> expireSilentMembers(source, peers, timeoutNanos));
   }
 
+  private boolean awaitsResend(ProducerEntry member) {
+    PendingResend resend = PendingResend.find(metadata, member.record);
+    return resend != null && resend.holdsWindows(metadata);
+  }
+
   private boolean isUnopened(ProducerEntry member) {
     LogId log = member.record.getLog();
     return metadata.getWrittenLog(log).epoch() == 0
@@ -134,7 +139,7 @@ public final class SessionMonitor {
       if (isPaused
           || !isSilent.test(member)
           || member.isFinished()
-          || PendingResend.find(metadata, member.record) != null
+          || awaitsResend(member)
           || membership.getLogCloser().isWriterWaiting(member.record.getLog())
           || !source.getGroups().canExpire(member.record)
           || unstartedImports.contains(member.record.name())) {

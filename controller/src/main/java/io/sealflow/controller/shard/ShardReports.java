@@ -133,6 +133,11 @@ public final class ShardReports {
     return checkpoints;
   }
 
+  /** Returns whether the checkpoint of a live replica may have changed since {@code sinceNanos}. */
+  public boolean hasNewCheckpoint(ShardPlacement placement, long sinceNanos) {
+    return getReports(placement).stream().anyMatch(report -> report.progressNanos() >= sinceNanos);
+  }
+
   public boolean hasAlarm(int stage, int shard, int nodeId) {
     Report report = reports.get(new ReplicaId(stage, shard, nodeId));
     return report != null && report.status().alarm() != null;

@@ -66,14 +66,12 @@ public final class ArchiveAgent {
       return roles.ingest() == null ? null : roles.ingest().findEnd(log);
     }
     WorkerRole worker = roles.worker();
-    return worker == null
-        ? null
-        : new ReplicaEnd(
-            log,
-            0,
-            !worker.isRecovering(log),
-            worker.getStoredOffset(log),
-            worker.getCommittedOffset(log));
+    if (worker == null) {
+      return null;
+    }
+    boolean isIntact = !worker.isRecovering(log);
+    long storedOffset = isIntact ? worker.getStoredOffset(log) : roles.journal().getEndOffset(log);
+    return new ReplicaEnd(log, 0, isIntact, storedOffset, worker.getCommittedOffset(log));
   }
 
   private void reportStates(Peer leader, QueryStates query) {

@@ -67,7 +67,8 @@ public final class ArchiveMessages implements MessageCatalog {
    * The end of one replica.
    *
    * @param segmentNumber that of a written log's open segment; 0 for a computed log
-   * @param isIntact whether {@code storedOffset} covers all that the replica has acknowledged
+   * @param isIntact whether {@code storedOffset} covers all that the replica has acknowledged. If
+   *     not, that of a computed log is the end of the entries in the journal
    */
   public record ReplicaEnd(
       LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset) {}

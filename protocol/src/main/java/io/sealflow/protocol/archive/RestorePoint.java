@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param metadata the records other than the chunks of bundles, the retained steps and the closures
  * @param bundles the chunks of bundles, which rarely change
  * @param logEnds the committed end of each log that has entries
+ * @param deliveredEnds for computed logs that may have delivered later entries, a bound of those. A
+ *     restored cluster computes them again
  * @param producerStates a state of each producer's open log, at or before its end
  * @param entries the entries of all logs, from their truncation offsets to their ends. Some objects
  *     also hold earlier ones, and an entry may be in several
@@ -34,6 +36,7 @@ public record RestorePoint(
     Blob metadata,
     Blob bundles,
     List<LogPosition> logEnds,
+    Map<LogId, Long> deliveredEnds,
     Map<LogId, LogMessages.Checkpoint> producerStates,
     List<EntryObject> entries,
     List<ArchivedCheckpoint> checkpoints,

@@ -1,11 +1,12 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.topology.Source;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A member of a restored cluster that has yet to resend what the restore has lost. It neither
- * expires nor seals automatically.
+ * A member of a restored cluster that has yet to resend what the restore has lost. If it holds
+ * windows, it neither expires nor seals automatically.
  *
  * @param restoreMillis the wall clock time of the restore
  */
@@ -23,6 +24,12 @@ public record PendingResend(int source, String producer, long restoreMillis)
   public static @Nullable PendingResend find(ClusterMetadata metadata, LogId log) {
     ProducerRecord member = metadata.getProducer(log);
     return member == null ? null : find(metadata, member);
+  }
+
+  /** Returns false if the source has no seal, or gives the resent events new times. */
+  public boolean holdsWindows(ClusterMetadata metadata) {
+    Source declared = metadata.getVersions().topology().sources().get(source);
+    return declared.seal() != null && !declared.isSelfSealing();
   }
 
   @Override

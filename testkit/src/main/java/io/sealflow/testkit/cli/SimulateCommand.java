@@ -68,6 +68,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
   private boolean hasLookups;
 
+  @Option(names = "--archive", description = "Archive under faults, erase all disks, and restore.")
+  private boolean hasArchive;
+
   @Option(
       names = "--event-time",
       description = "Add decimals, rules in event time and assigned times.")
@@ -85,13 +88,20 @@ final class SimulateCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.USAGE, "--threads and --max-failures must be at least 1");
     }
-    if (Stream.of(replaces, reshards, hasPoisonRecords, hasGroups, hasSlowNodes, hasLookups)
+    if (Stream.of(
+                replaces,
+                reshards,
+                hasPoisonRecords,
+                hasGroups,
+                hasSlowNodes,
+                hasLookups,
+                hasArchive)
             .filter(isSet -> isSet)
             .count()
         > 1) {
       throw new CommandException(
           ExitStatus.USAGE,
-          "--groups, --lookups, --replace, --reshard, --poison and --slow-nodes exclude each other");
+          "--archive, --groups, --lookups, --replace, --reshard, --poison and --slow-nodes exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -138,6 +148,9 @@ final class SimulateCommand implements Callable<Integer> {
   private SeedRunner.Scenario getScenario() {
     if (hasPoisonRecords) {
       return SeedRunner.Scenario.POISON_RECORDS;
+    }
+    if (hasArchive) {
+      return SeedRunner.Scenario.ARCHIVE;
     }
     if (hasLookups) {
       return SeedRunner.Scenario.LOOKUPS;

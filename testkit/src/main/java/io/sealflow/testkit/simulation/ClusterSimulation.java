@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MembershipChange;
@@ -15,7 +16,6 @@ import io.sealflow.simulator.Simulation;
 import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,8 @@ final class ClusterSimulation {
   private final FaultInjector faults;
   private final QuorumMonitor quorums;
   private final StepMonitor steps;
-  private final TruncationMonitor truncations = new TruncationMonitor();
+  private int restoreCount;
+  private TruncationMonitor truncations = new TruncationMonitor();
   private final List<BiConsumer<ClusterMetadata, MetadataChange>> metadataListeners =
       new ArrayList<>();
 
@@ -116,10 +117,36 @@ final class ClusterSimulation {
 
   /** Returns the latest metadata that any node has. */
   ClusterMetadata getMetadata() {
-    return simulation.getNodes().stream()
-        .map(node -> cluster.getAssembly(node).getMetadata())
-        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
-        .orElseThrow();
+    return cluster.getMetadata();
+  }
+
+  List<ProducerInput> getInputs() {
+    return inputs;
+  }
+
+  DeliveryChecker getChecker() {
+    return checker;
+  }
+
+  int getRestoreCount() {
+    return restoreCount;
+  }
+
+  /** Erases every disk. The consumers stop until {@link #resumeClients}. */
+  void eraseCluster() {
+    restoreCount++;
+    cluster.eraseDisks();
+    faults.discardSnapshots();
+    quorums.handleErasure();
+    truncations = new TruncationMonitor();
+    workload.handleErasure();
+  }
+
+  /** Continues on a restored cluster, whose output logs ended at {@code restoredEnds}. */
+  void resumeClients(Map<LogId, Long> restoredEnds) {
+    checker.discardLostEntries(restoredEnds);
+    workload.resumeClients(restoredEnds);
+    waitUntil("the consumers", () -> workload.getReaders().stream().allMatch(SinkReader::isOpen));
   }
 
   boolean isReplacing() {

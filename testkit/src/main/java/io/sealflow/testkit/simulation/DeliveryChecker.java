@@ -1,6 +1,7 @@
 package io.sealflow.testkit.simulation;
 
 import io.sealflow.operators.custom.ComponentJars;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.Tuple;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Checks each delivery as it happens, and all of them together at the end. */
@@ -47,6 +49,21 @@ final class DeliveryChecker {
             () -> "number " + expected + " is expected, but the next row is " + row);
       }
     }
+  }
+
+  /** Returns by log the end of the delivered entries that have rows. */
+  Map<LogId, Long> getDeliveredEnds() {
+    Map<LogId, Long> ends = new TreeMap<>();
+    entries.forEach(
+        (entry, rows) ->
+            ends.merge(entry.log(), rows.isEmpty() ? 0 : entry.offset() + 1, Math::max));
+    return ends;
+  }
+
+  void discardLostEntries(Map<LogId, Long> restoredEnds) {
+    entries
+        .keySet()
+        .removeIf(entry -> entry.offset() >= restoredEnds.getOrDefault(entry.log(), 0L));
   }
 
   /** Compares a reader's complete output with the producers' outcomes and with the oracle. */

@@ -95,6 +95,11 @@ final class FaultInjector {
     network.heal();
   }
 
+  /** A restored cluster refuses the disks of the lost one. */
+  void discardSnapshots() {
+    snapshots.clear();
+  }
+
   Map<Fault, Long> getCounts() {
     return counts;
   }

@@ -27,6 +27,7 @@ final class ProducerHost {
     final SimulatedClient process =
         simulation.addClient(
             new Principal(Principal.Role.PRODUCER, input.source + "/" + input.name));
+    final int erasureCount = input.getErasureCount();
     int nextIndex;
 
     Session() {
@@ -42,6 +43,11 @@ final class ProducerHost {
     private void startSending(Producer producer) {
       long lastSaved = producer.getLastSavedSequence();
       LOGGER.debug("{} has opened after sequence {}", input, lastSaved);
+      if (erasureCount != input.getErasureCount()) {
+        endSession(new IllegalStateException("the lost cluster may have opened the session"));
+        return;
+      }
+      input.recordOpening(lastSaved);
       // A replay may start early; the repeated events must get their original outcomes.
       nextIndex = Math.max(0, input.getFirstUnresolvedIndex() - simulation.getRandom().nextInt(4));
       process.getLoop().scheduleRepeating(SEND_PERIOD, () -> sendOperations(producer));
@@ -58,8 +64,10 @@ final class ProducerHost {
                         runOnLoop(
                             failure,
                             () -> {
-                              check.run();
-                              input.recordResolved(index);
+                              if (erasureCount == input.getErasureCount()) {
+                                check.run();
+                                input.recordResolved(index);
+                              }
                             }));
       }
     }

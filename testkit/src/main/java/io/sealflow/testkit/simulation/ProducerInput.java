@@ -65,6 +65,13 @@ final class ProducerInput {
   private final BitSet sentOperations = new BitSet();
   private SealMap sentMarks = SealMap.EMPTY;
   private boolean mayBeOutsideProducerSet;
+  private int erasureCount;
+
+  /** Whether no session has learned yet which operations the last restore has lost. */
+  private boolean awaitsRewind;
+
+  private long restoredSequence = Long.MAX_VALUE;
+  private long requiredSequence = -1;
 
   ProducerInput(String source, String name, long firstEventId, boolean replaysMarks) {
     this.replaysMarks = replaysMarks;
@@ -118,7 +125,57 @@ final class ProducerInput {
   }
 
   boolean isResolved() {
-    return getFirstUnresolvedIndex() == operations.size();
+    return !awaitsRewind && getFirstUnresolvedIndex() == operations.size();
+  }
+
+  /** Returns the highest number of an event that is known to be saved, or -1. */
+  long getLastAcknowledgedSequence() {
+    int sequence = events.size() - 1;
+    while (sequence >= 0 && !events.get(sequence).isSaved) {
+      sequence--;
+    }
+    return awaitsRewind ? requiredSequence : sequence;
+  }
+
+  int getErasureCount() {
+    return erasureCount;
+  }
+
+  void recordErasure() {
+    erasureCount++;
+    awaitsRewind = true;
+    restoredSequence = Long.MAX_VALUE;
+  }
+
+  /** Requires that the last restore has kept the events up to {@code sequence}. */
+  void requireSavedSequence(long sequence) {
+    requiredSequence = sequence;
+    Promise.SAVED_ONCE.require(
+        restoredSequence >= sequence,
+        () ->
+            "the backup of %s covered event %d, but the restore ends at %d"
+                .formatted(this, sequence, restoredSequence));
+  }
+
+  /** At the first opening after a restore, forgets the outcomes after {@code lastSavedSequence}. */
+  void recordOpening(long lastSavedSequence) {
+    if (!awaitsRewind) {
+      return;
+    }
+    awaitsRewind = false;
+    restoredSequence = lastSavedSequence;
+    requireSavedSequence(requiredSequence);
+    for (Event event : events.subList((int) lastSavedSequence + 1, events.size())) {
+      event.isSaved = false;
+      event.isRefused = false;
+    }
+    int index = operations.size();
+    while (index > 0
+        && !(operations.get(index - 1) instanceof Send send
+            && send.firstSequence() + send.events().size() - 1 <= lastSavedSequence)) {
+      index--;
+    }
+    resolvedOperations.clear(index, operations.size());
   }
 
   void recordResolved(int operationIndex) {

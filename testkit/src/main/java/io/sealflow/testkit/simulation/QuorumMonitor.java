@@ -8,7 +8,9 @@ import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.Simulation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks on the wire that a writer commits an entry only after two of its segment's replicas have
@@ -26,12 +28,24 @@ final class QuorumMonitor {
   /** By segment, the committed offset in the first append to it. */
   private final Map<LogMessages.SegmentId, Long> inheritedOffsets = new HashMap<>();
 
+  private final Set<Long> writerIds = new HashSet<>();
+  private final Set<Long> lostWriterIds = new HashSet<>();
+
   QuorumMonitor(Simulation simulation) {
     this.simulation = simulation;
   }
 
+  /** A restored cluster issues segment numbers again, while writers of the lost one still send. */
+  void handleErasure() {
+    lostWriterIds.addAll(writerIds);
+    segments.clear();
+    durableOffsets.clear();
+    inheritedOffsets.clear();
+  }
+
   void observeMetadata(MetadataChange change) {
     for (WrittenLogRecord record : change.getUpdated(WrittenLogRecord.class)) {
+      writerIds.add(record.log().writerId());
       for (WrittenLog.Segment segment : record.log().segments()) {
         segments.merge(
             new LogMessages.SegmentId(record.log().id(), segment.number()),
@@ -66,6 +80,9 @@ final class QuorumMonitor {
   }
 
   private void checkAppend(LogMessages.Append append) {
+    if (lostWriterIds.contains(append.writerId())) {
+      return;
+    }
     LogMessages.SegmentId id = new LogMessages.SegmentId(append.log(), append.segmentNumber());
     WrittenLog.Segment segment = segments.get(id);
     long inheritedOffset = inheritedOffsets.computeIfAbsent(id, _ -> append.committedOffset());

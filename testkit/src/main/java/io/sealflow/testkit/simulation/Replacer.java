@@ -10,6 +10,7 @@ import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.metadata.BundleEncoding;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,7 +31,9 @@ final class Replacer {
   private final RandomGenerator random;
   private final PipelineCache pipelines;
 
-  private final ReplacementClient replacements;
+  private final SimulatedCluster cluster;
+  private SimulatedClient process;
+  private ReplacementClient replacements;
 
   /** By fingerprint, every bundle that has been offered. */
   private final Map<String, Bundle> bundles = new HashMap<>();
@@ -48,7 +51,9 @@ final class Replacer {
     this.simulation = simulation;
     this.pipelines = pipelines;
     random = simulation.getRandom();
-    replacements = new ReplacementClient(cluster.connect(simulation.addClient()));
+    this.cluster = cluster;
+    process = simulation.addClient();
+    replacements = new ReplacementClient(cluster.connect(process));
     variant = first.variant();
     addBundle(first.bundle());
   }
@@ -61,6 +66,15 @@ final class Replacer {
   /** Starts no further attempt. */
   void stop() {
     isActive = false;
+  }
+
+  /** Abandons the running attempt, and starts no further one until {@link #start}. */
+  void restart() {
+    isActive = false;
+    process.crash();
+    process = simulation.addClient();
+    replacements = new ReplacementClient(cluster.connect(process));
+    attempt = CompletableFuture.completedFuture(null);
   }
 
   boolean isIdle() {
@@ -126,10 +140,11 @@ final class Replacer {
   }
 
   private void scheduleAttempt() {
+    SimulatedClient caller = process;
     simulation.schedule(
         Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2500)),
         () -> {
-          if (isActive) {
+          if (isActive && caller.isRunning()) {
             attempt =
                 replacePipeline(Duration.ofMillis(random.nextInt(100, 8000)))
                     .whenComplete((_, failure) -> finishCall(failure, this::scheduleAttempt));

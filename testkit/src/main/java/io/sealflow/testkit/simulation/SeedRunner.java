@@ -41,7 +41,9 @@ public final class SeedRunner {
     /** The same, with the faults of {@link SlowNodeInjector}. */
     SLOW_NODES,
     /** See {@link LookupScenario}. */
-    LOOKUPS
+    LOOKUPS,
+    /** See {@link ArchiveScenario}. */
+    ARCHIVE
   }
 
   private final PipelineCache pipelines = new PipelineCache();
@@ -54,7 +56,8 @@ public final class SeedRunner {
   }
 
   /**
-   * With {@code hasEventTimeRules}, the pipelines of all scenarios but poison records get those.
+   * With {@code hasEventTimeRules}, the pipelines of all scenarios but poison records and the
+   * archive get those.
    */
   public SeedRunner(boolean isTracing, boolean hasEventTimeRules) {
     this.isTracing = isTracing;
@@ -72,7 +75,7 @@ public final class SeedRunner {
       LoggerFactory.getLogger(SeedRunner.class).debug("Running seed {}", seed);
     }
     SimulatedPipeline.Variant variant = SimulatedPipeline.Variant.draw(simulation.getRandom());
-    if (hasEventTimeRules) {
+    if (hasEventTimeRules && kind != Scenario.ARCHIVE) {
       variant = variant.withEventTimeRules();
     }
     Throwable failure = null;
@@ -86,6 +89,7 @@ public final class SeedRunner {
                     .runScenario();
             case POISON_RECORDS -> new PoisonScenario(simulation, pipelines, variant).runScenario();
             case LOOKUPS -> new LookupScenario(simulation, pipelines, variant).runScenario();
+            case ARCHIVE -> new ArchiveScenario(simulation, pipelines, variant).runScenario();
             case GROUPS, SLOW_NODES ->
                 new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant))
                     .runScenario(kind == Scenario.SLOW_NODES);

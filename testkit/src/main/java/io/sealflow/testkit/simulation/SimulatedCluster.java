@@ -3,6 +3,7 @@ package io.sealflow.testkit.simulation;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.controller.consensus.InMemoryConsensusGroup;
 import io.sealflow.node.NodeAssembly;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeRole;
@@ -19,6 +20,7 @@ import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +43,7 @@ final class SimulatedCluster {
 
   private final Simulation simulation;
   private final List<NodeSpec> specs = new ArrayList<>();
-  private final InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(CONTROLLER_COUNT);
+  private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(CONTROLLER_COUNT);
   private final Map<Integer, Integer> outageCounts = new TreeMap<>();
   private final Map<Integer, Integer> isolationCounts = new TreeMap<>();
   private final List<Integer> minorityNodeIds = new ArrayList<>();
@@ -48,6 +51,7 @@ final class SimulatedCluster {
   private final JournalSettings journalSettings;
   private final boolean hasSeparateRoles;
   private WorkerSettings workerSettings;
+  private @Nullable ArchiveConfiguration archive;
 
   /**
    * Starts a random layout.
@@ -82,9 +86,7 @@ final class SimulatedCluster {
     // Every other seed prefetches its stored state, and waits for its background threads.
     boolean hasSlowDevices = simulation.getSeed() % 2 == 0;
     LOGGER.debug("Nodes {} with {} and {}", specs, workerSettings, journalSettings);
-    consensus.setConnectivity(
-        nodeId ->
-            isolationCounts.getOrDefault(nodeId, 0) == 0 && !minorityNodeIds.contains(nodeId));
+    consensus.setConnectivity(this::isConnected);
     for (NodeSpec spec : specs) {
       SimulatedNode node =
           simulation.addNode(
@@ -94,13 +96,16 @@ final class SimulatedCluster {
                     new NodeAssembly(
                         context,
                         new NodeAssembly.Configuration(
-                            specs,
-                            consensus::createMember,
-                            compiler,
-                            hasSlowDevices ? createSlowExecutor(context.loop()) : context.loop(),
-                            journalSettings,
-                            workerSettings,
-                            peersPerTick));
+                                specs,
+                                consensus::createMember,
+                                compiler,
+                                hasSlowDevices
+                                    ? createSlowExecutor(context.loop())
+                                    : context.loop(),
+                                journalSettings,
+                                workerSettings,
+                                peersPerTick)
+                            .withArchive(archive));
                 ClusterMetadata metadata = assembly.getMetadata();
                 metadata.addListener(change -> onMetadataChange.accept(metadata, change));
                 assemblies.put(spec.id(), assembly);
@@ -114,6 +119,31 @@ final class SimulatedCluster {
   private static Executor createSlowExecutor(EventLoop loop) {
     return task ->
         loop.schedule(Duration.ofNanos(loop.getRandom().nextLong(MAX_TASK_DELAY.toNanos())), task);
+  }
+
+  private boolean isConnected(int nodeId) {
+    return isolationCounts.getOrDefault(nodeId, 0) == 0 && !minorityNodeIds.contains(nodeId);
+  }
+
+  /** Takes effect at the next start of each node. */
+  void setArchive(ArchiveConfiguration configuration) {
+    archive = configuration;
+  }
+
+  /** Stops every node, and empties its disk and the controllers' log. */
+  void eraseDisks() {
+    simulation.getNodes().forEach(node -> node.getDisk().wipe());
+    assemblies.clear();
+    consensus = new InMemoryConsensusGroup(CONTROLLER_COUNT);
+    consensus.setConnectivity(this::isConnected);
+  }
+
+  /** Returns the latest metadata that any node has. */
+  ClusterMetadata getMetadata() {
+    return assemblies.values().stream()
+        .map(NodeAssembly::getMetadata)
+        .max(Comparator.comparingLong(ClusterMetadata::getVersion))
+        .orElseGet(ClusterMetadata::new);
   }
 
   /** Returns whether each node has one role only. */

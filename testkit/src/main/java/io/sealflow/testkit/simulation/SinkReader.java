@@ -1,11 +1,13 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.SimulatedClient;
@@ -14,10 +16,12 @@ import io.sealflow.testkit.oracle.Tuple;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,10 @@ final class SinkReader {
   private final Map<String, List<SinkBatch>> batches = new HashMap<>();
   private final Map<String, SinkConsumer> consumers = new LinkedHashMap<>();
   private SimulatedClient process;
+  private boolean isStopped;
+
+  /** The sinks whose stored cursors have passed records that a restore has lost. */
+  private final Set<String> rewoundSinks = new HashSet<>();
 
   SinkReader(
       Simulation simulation,
@@ -81,22 +89,70 @@ final class SinkReader {
 
   /** Replaces the process by one that resumes from the stored cursors. */
   void restart() {
+    if (isStopped) {
+      return;
+    }
     process.crash();
     consumers.clear();
     process = simulation.addClient(new Principal(Principal.Role.CONSUMER, subscription));
     openConsumers();
   }
 
+  void stop() {
+    isStopped = true;
+    process.crash();
+    consumers.clear();
+  }
+
+  /** Restarts without the records beyond {@code restoredEnds}. */
+  void resume(Map<LogId, Long> restoredEnds) {
+    rows.forEach(
+        (sink, sinkRows) -> {
+          if (getBatches(sink)
+              .removeIf(
+                  batch ->
+                      batch.getEntry().offset()
+                          >= restoredEnds.getOrDefault(batch.getEntry().log(), 0L))) {
+            rewoundSinks.add(sink);
+            sinkRows.clear();
+            getBatches(sink)
+                .forEach(batch -> sinkRows.addAll(Tuple.readBatch(batch.getExactRows())));
+          }
+        });
+    isStopped = false;
+    restart();
+  }
+
   private void openConsumers() {
     SealflowClient client = cluster.connect(process);
     EventLoop loop = process.getLoop();
-    for (String sink : rows.keySet()) {
-      CompletableFuture<SinkConsumer> opened =
-          client.openConsumer(
-              new ConsumerOptions(sink, subscription, cursors.get(sink), CALL_TIMEOUT));
-      var _ = opened.whenComplete((_, _) -> loop.execute(() -> consumers.put(sink, opened.join())));
-    }
+    rows.keySet().forEach(sink -> openConsumer(client, sink));
     loop.scheduleRepeating(POLL_PERIOD, () -> consumers.forEach(this::pollSink));
+  }
+
+  private void openConsumer(SealflowClient client, String sink) {
+    CompletableFuture<SinkConsumer> opened =
+        client.openConsumer(
+            new ConsumerOptions(sink, subscription, cursors.get(sink), CALL_TIMEOUT));
+    EventLoop loop = process.getLoop();
+    var _ = opened.whenComplete((_, _) -> loop.execute(() -> handleOpening(client, sink, opened)));
+  }
+
+  /** A cursor of a lost pipeline version is refused even if it has passed no lost record. */
+  private void handleOpening(
+      SealflowClient client, String sink, CompletableFuture<SinkConsumer> opened) {
+    if (opened.isCompletedExceptionally()
+        && opened.exceptionNow() instanceof ConsumerException refusal
+        && refusal.getRestoredCursor() != null) {
+      rewoundSinks.remove(sink);
+      cursors.put(sink, refusal.getRestoredCursor());
+      openConsumer(client, sink);
+    } else {
+      consumers.put(sink, opened.join());
+      Promise.IDENTICAL_OUTPUT.require(
+          !rewoundSinks.contains(sink),
+          () -> "a cursor of " + sink + " beyond the restore point was accepted");
+    }
   }
 
   private void pollSink(String sink, SinkConsumer consumer) {

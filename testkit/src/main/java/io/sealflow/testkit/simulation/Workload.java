@@ -2,6 +2,8 @@ package io.sealflow.testkit.simulation;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.simulator.SimulatedClient;
@@ -10,6 +12,7 @@ import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -30,7 +33,8 @@ final class Workload {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
-  private final AdminClient admin;
+  private SimulatedClient adminProcess;
+  private AdminClient admin;
   private final List<ProducerHost> producers = new ArrayList<>();
 
   /** The producers that no window waits for at the start. */
@@ -52,7 +56,8 @@ final class Workload {
     this.simulation = simulation;
     this.cluster = cluster;
     random = simulation.getRandom();
-    admin = cluster.connect(simulation.addClient()).getAdminClient();
+    adminProcess = simulation.addClient();
+    admin = cluster.connect(adminProcess).getAdminClient();
     inputs.forEach(input -> producers.add(new ProducerHost(simulation, cluster, input)));
     lateJoiners =
         producers.stream()
@@ -177,6 +182,36 @@ final class Workload {
     }
   }
 
+  /** Some producers keep running, and must find their sessions fenced. */
+  void handleErasure() {
+    readers.forEach(SinkReader::stop);
+    reconnectOperator();
+    for (ProducerHost producer : producers) {
+      producer.getInput().recordErasure();
+      if (producer.isStarted() && random.nextBoolean()) {
+        producer.crash();
+      }
+    }
+  }
+
+  /** Some producers return only after their timeout. Ends the drains that the restore has kept. */
+  void resumeClients(Map<LogId, Long> restoredEnds) {
+    readers.forEach(reader -> reader.resume(restoredEnds));
+    for (ProducerHost producer : producers) {
+      simulation.schedule(Duration.ofMillis(random.nextInt(6000)), producer::startIfStopped);
+    }
+    cluster.getMetadata().getNodes().stream()
+        .filter(NodeRecord::draining)
+        .forEach(node -> operatorCalls.add(admin.setDraining(node.spec().name(), false)));
+  }
+
+  private void reconnectOperator() {
+    adminProcess.crash();
+    operatorCalls.clear();
+    adminProcess = simulation.addClient();
+    admin = cluster.connect(adminProcess).getAdminClient();
+  }
+
   boolean hasPendingOperatorCall() {
     return operatorCalls.stream().anyMatch(call -> !call.isDone());
   }
@@ -208,9 +243,13 @@ final class Workload {
     LOGGER.debug("  Draining {}", name);
     CompletableFuture<?> drained = admin.setDraining(name, true);
     operatorCalls.add(drained);
-    return () ->
+    SimulatedClient caller = adminProcess;
+    return () -> {
+      if (caller.isRunning()) {
         operatorCalls.add(
             drained.handle((_, _) -> name).thenCompose(_ -> admin.setDraining(name, false)));
+      }
+    };
   }
 
   private void generateInput(ProducerHost producer) {

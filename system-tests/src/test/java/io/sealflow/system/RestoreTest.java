@@ -1,0 +1,146 @@
+package io.sealflow.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.node.ClusterLayout;
+import io.sealflow.node.LocalCluster;
+import io.sealflow.transport.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores a running cluster's archive on S3 at other addresses, through the commands. */
+class RestoreTest {
+  private static final long HOUR = CardEvents.HOUR;
+  private static final String HEADER = "event_id,event_time,merchant_id,amount_cents,status\n";
+  private static final String CREDENTIAL_OPTIONS =
+      "-Daws.accessKeyId=%s -Daws.secretAccessKey=%s -Daws.disableEc2Metadata=true"
+          .formatted(S3Server.ACCESS_KEY, S3Server.SECRET_KEY);
+
+  @TempDir Path directory;
+
+  @Test
+  void restoredClusterContinuesAndFencesOldOne() throws Exception {
+    Path old = directory.resolve("old");
+    Path restored = Files.createDirectory(directory.resolve("restored"));
+    Path events = directory.resolve("events.csv");
+    Path pipeline =
+        Files.writeString(
+            directory.resolve("pipeline.yaml"),
+            CardEvents.createPipeline(1, "second")
+                .replace("sinks: [totals,", "sinks: [{stream: totals, key: [merchant_id]},"));
+    try (S3Server server = new S3Server(directory.resolve("s3"))) {
+      ClusterLayout layout = createLayout(server);
+      try (LocalCluster cluster = LocalCluster.start(old, layout)) {
+        copyConfiguration(old, restored, layout);
+        assertThat(execute(restored, "cluster", "start", "--restore").error())
+            .contains("it has no restore point");
+
+        run(old, "deploy", pipeline);
+        Files.writeString(
+            events, HEADER + createRow(1, 0, 10) + createRow(2, 0, 20) + createRow(1, HOUR, 1));
+        run(old, "produce", "events", events, "--seal-before", HOUR);
+        String earlyCursor = readCursor(old, "--limit=1", "--subscription=payouts");
+        String reader = run(old, "credentials", "--role=consumer", "--name=reader").strip();
+        run(old, "credentials", "revoke", reader);
+        assertThat(run(old, "cluster", "backup"))
+            .contains("s3://" + S3Server.BUCKET + "/archive/restore-points/");
+        assertThat(run(old, "cluster", "status")).contains("the latest restore point is");
+        assertThat(execute(old, "cluster", "start", "--restore").error()).contains("has data");
+
+        assertThat(run(restored, "cluster", "start", "--restore"))
+            .contains("Restored everything before", "1 producer");
+
+        Files.writeString(events, createRow(1, HOUR, 2), StandardOpenOption.APPEND);
+        run(old, "produce", "events", events, "--seal-before", 2 * HOUR);
+        String lateCursor = readCursor(old, "--limit=3");
+        assertThat(execute(old, "cluster", "backup").error())
+            .contains("belongs to another cluster");
+        cluster.getNodes().forEach(node -> cluster.kill(node.id()));
+
+        checkRestoredState(restored, earlyCursor, lateCursor, reader);
+        assertThat(run(restored, "produce", "events", events, "--seal-before", 2 * HOUR))
+            .startsWith("1 saved");
+        assertThat(run(restored, "consume", "totals", "--subscription=payouts"))
+            .contains("\"total_cents\":20,", "\"total_cents\":3,")
+            .hasLineCount(2);
+        run(restored, "cluster", "backup");
+      } finally {
+        execute(restored, "cluster", "stop");
+      }
+    }
+  }
+
+  private static void checkRestoredState(
+      Path cluster, String earlyCursor, String lateCursor, String revokedCredential)
+      throws Exception {
+    assertThat(execute(cluster, "cluster", "status").output()).contains("resent", "events/0");
+    assertThat(run(cluster, "consume", "totals", "--cursor", earlyCursor))
+        .contains("\"total_cents\":20,")
+        .hasLineCount(1);
+    assertThat(execute(cluster, "consume", "totals", "--cursor", lateCursor).error())
+        .contains("INVALID_CURSOR", "Continue from the cursor", "may repeat");
+    Conditions.waitUntil(
+        "the table answers",
+        () -> execute(cluster, "get", "totals", 2).output().contains("\"total_cents\":20,"));
+    assertThat(execute(cluster, "consume", "totals", "--credential", revokedCredential).error())
+        .contains("revoked");
+  }
+
+  private static ClusterLayout createLayout(S3Server server) {
+    Map<String, String> settings =
+        Map.of(
+            "archive",
+            "s3://" + S3Server.BUCKET + "/archive",
+            "archive_endpoint",
+            server.getSettings().endpoint(),
+            "archive_region",
+            S3Server.REGION,
+            "memory",
+            "256MiB",
+            "java_options",
+            CREDENTIAL_OPTIONS);
+    return new ClusterLayout(1, 3, 3, 0, settings, ClusterLayout.Sharing.PROCESSES, 0);
+  }
+
+  private static void copyConfiguration(Path source, Path target, ClusterLayout layout)
+      throws IOException {
+    new ClusterFile(
+            target.resolve(ClusterFile.DEFAULT_NAME), layout.createNodes(), layout.settings())
+        .write();
+    Path credentials = Files.createDirectory(target.resolve("credentials"));
+    try (Stream<Path> files = Files.list(source.resolve("credentials"))) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, credentials.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  private static String createRow(long merchantId, long time, long cents) {
+    return "%d,%d,%d,%d,approved\n".formatted(cents, time, merchantId, cents);
+  }
+
+  private static String readCursor(Path cluster, String... options) {
+    Object[] arguments =
+        Stream.concat(Stream.of("consume", "totals", "--follow"), Stream.of(options)).toArray();
+    return execute(cluster, arguments).error().strip().substring("cursor: ".length());
+  }
+
+  private static String run(Path cluster, Object... arguments) {
+    CommandResult result = execute(cluster, arguments);
+    assertThat(result.status()).as(result.output() + result.error()).isZero();
+    return result.output();
+  }
+
+  private static CommandResult execute(Path cluster, Object... arguments) {
+    return CommandResult.execute(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster)).toArray());
+  }
+}
