@@ -105,6 +105,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Runs on separate machines up to release b34eadf1](separate-machine-runs.md)
 - [Session tokens](session-tokens.md)
 - [State in sorted runs](state-store.md)
+- [One memory pool](memory-pool.md)
 - [Taking the disk off the event loop](state-background.md)
 - [Three caveats that were faults](three-caveats.md)
 - [Ties are broken by all fields](tie-order.md)

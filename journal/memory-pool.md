@@ -40,6 +40,34 @@ The first cause was a guess that matched the numbers, and the second may explain
 In between, it hung on a third fault: a checkpoint listed the runs of a sliding aggregate's scratch tables, which compaction then deleted. Such stores now keep scratch names.
 
 A later test ended workers of 128 MiB without a fault. Its dump had 57 MiB of pages and indexes against 33 reported: a table that had shrunk still used a few pages of each of its shared arrays.
-Tables in a state pool below 256 MiB no longer share arrays. Larger pools can still retain some.
+An eviction now gives the used pages of such arrays their own, and the estimate counts spare pages, indexes, flags and timer queues.
 
-Tables are still measured after each slice instead of before it. The pool leaves 7/16 of the heap for that, and for about 45 MiB of classes, arenas and frames.
+## What still exhausted small heaps
+
+Each row is one kind of pipeline on real workers, with a heap dump at the exit or at the fullest collection.
+
+| Input | Found | Change |
+|---|---|---|
+| One seal releases 250,000 keys to nine components, 128 MiB | Where sorted runs began to overlap, a slice of the merge took 6,144 rows of each. Every buffer kept sort arrays of its own | A slice is at most twice its target, lanes are bounded by the budget, and a thread has one sorter. Tables evict after each part of a slice |
+| Custom objects, 256 MiB | 10 MiB of freed pages, held by an operator's last `Slots` through an outgrown page table | Outgrown page tables stay current |
+| 200,000 `TreeMap`s, 160 MiB | Each took ten times its estimate, which is twice its encoding. All three replicas exited | The measured heap limits the cache; see below |
+| 4,000 objects of 128 KiB, 160 MiB | A batch reached all of its partitions before any eviction | Chunks shrink with the mean partition, and tables evict after 4 MiB |
+| A sliding window of 4 million string keys, 256 MiB | 220 MiB of keys, collected to be sorted | They are sorted in a temporary store if the table has runs |
+
+Reserving every allocation beforehand was the plan, and cannot work for the third row: only the collector knows the size of an object graph, and of what custom code keeps in its fields.
+So the pool stays an estimate that is updated after bounded steps, and `CacheLimiter` corrects it. These options were reasoned about, not built:
+
+| Option | Assessment |
+|---|---|
+| Measure objects by reflection | It needs the JDK's packages opened, and misses everything that is not in a slot |
+| Reserve the difference between the live heap and the pool | If the estimate is wrong by a factor, that evicts the whole cache, which then regrows to the same point |
+| Lower the cache's capacity by the excess, at most by half, and raise it by 1% a second | Chosen. The young generation is the margin until the listener has run |
+
+With that, the cache's share rose from 7/16 to 47% of the heap, and the workers of one process divide the fixed margins.
+
+Under a backlog, a worker of 256 MiB has 32 MiB of read-ahead and up to 64 MiB of rows, and its cache yields to them. Eight stateful components then left 162 to 181 MiB live,
+and collections took a fifth of the CPU time. The groups of a sliding aggregate whose seals close only some keys are still indexed in the heap.
+
+## Checkpoint buffers
+
+Shards that were due at every tick could take all buffers before another had its turn. `CheckpointPermits` keeps buffers free for the oldest requests. That is at most half of them, because a request can belong to a stalled step.

@@ -159,6 +159,33 @@ class SmallHeapTest {
   }
 
   @Test
+  void keysOfASlidingWindowEndNoWorker() throws InterruptedException {
+    String text =
+        """
+        pipeline: payments
+        sources:
+          payments: {fields: {event_time: timestamp, session: string}, seal: [event_time], producers: 1}
+        components:
+          counts: {type: aggregate, input: payments, by: [session], sliding: {time: event_time, size: 2h, every: 1h}, compute: {total: count(*)}}
+          repeats: {type: filter, input: counts, where: total > 1}
+        sinks: [repeats]
+        """;
+    int batchCount = 200;
+    ClusterLayout layout = new ClusterLayout(3, 3, 3, 0, Map.of("memory", "160MiB"));
+    try (var pipeline = new DeployedPipeline(LocalCluster.start(directory, layout), text, 1)) {
+      Producer producer = pipeline.openProducers("payments", 1).getFirst();
+      for (int from = 0; from < batchCount * KEYS_PER_BATCH; from += KEYS_PER_BATCH) {
+        BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
+        LongStream.concat(LongStream.range(from, from + KEYS_PER_BATCH), LongStream.of(from)).forEach(key -> batch.addRow(List.of(0L, formatKey(key).repeat(6))));
+        producer.sendBatch(batch.build());
+      }
+      producer.seal(Duration.ofHours(2).toMillis()).join();
+
+      assertThat(pipeline.readDrained("repeats")).hasSize(2 * batchCount);
+    }
+  }
+
+  @Test
   void objectsThatExceedTheirEstimateEndNoWorker() throws InterruptedException {
     assertThat(findRepeatedKeys(Histogram.class, 200))
         .containsExactlyInAnyOrderElementsOf(
