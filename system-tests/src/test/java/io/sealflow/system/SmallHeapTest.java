@@ -176,7 +176,8 @@ class SmallHeapTest {
       Producer producer = pipeline.openProducers("payments", 1).getFirst();
       for (int from = 0; from < batchCount * KEYS_PER_BATCH; from += KEYS_PER_BATCH) {
         BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
-        LongStream.concat(LongStream.range(from, from + KEYS_PER_BATCH), LongStream.of(from)).forEach(key -> batch.addRow(List.of(0L, formatKey(key).repeat(6))));
+        LongStream.concat(LongStream.range(from, from + KEYS_PER_BATCH), LongStream.of(from))
+            .forEach(key -> batch.addRow(List.of(0L, formatKey(key).repeat(6))));
         producer.sendBatch(batch.build());
       }
       producer.seal(Duration.ofHours(2).toMillis()).join();

@@ -20,6 +20,7 @@ import io.sealflow.protocol.metadata.SinkExpiry;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.SinkKey;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.RunDirectory;
@@ -45,6 +46,9 @@ final class TableEngine implements StageEngine {
   private static final long MAX_CACHE_BYTES = 8 << 20;
   private static final long MIN_BUFFER_BYTES = 16 << 10;
   private static final int BUFFERS_PER_POOL = 64;
+
+  /** A table has a buffer and a cache, so many tables take a quarter of the pool together. */
+  private static final int BUFFERS_PER_TABLE = 8;
 
   /** Expired rows are hidden at once. They are deleted this many times in a retention, at most. */
   private static final int SWEEPS_PER_RETENTION = 4;
@@ -82,7 +86,9 @@ final class TableEngine implements StageEngine {
     directory =
         new RunDirectory(
             resources.spillDirectory(), budget::hasSpillSpace, resources.stateExecutors());
-    long bufferBytes = budget.getStatePool().getCapacityBytes() / BUFFERS_PER_POOL;
+    long bufferBytes =
+        budget.getStatePool().getCapacityBytes()
+            / Math.max(BUFFERS_PER_POOL, BUFFERS_PER_TABLE * estimateLocalTableCount(context));
     store =
         new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     memory = budget.getStatePool().openReservation();
@@ -90,6 +96,16 @@ final class TableEngine implements StageEngine {
     rows = new TableRows(layout, keys, store, cache);
     seals = new TableSeals(layout);
     sweepStartNanos = context.node().loop().getMonotonicNanos();
+  }
+
+  private static long estimateLocalTableCount(ShardContext context) {
+    return context.countLocalShards()
+        * context.getVersion().stages().stream()
+            .filter(
+                stage ->
+                    context.metadata().getVersions().getShards(stage).stage().mode()
+                        == Stage.Mode.TABLE)
+            .count();
   }
 
   /** Returns whether the table has started empty in a replacement. */
