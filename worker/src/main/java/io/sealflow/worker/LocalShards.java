@@ -135,7 +135,7 @@ final class LocalShards {
       if (!isActive(id)) {
         ShardHost host = Objects.requireNonNull(hosts.remove(id));
         boolean retainsState = hasSuccessorWithSameKeys(id);
-        RetainedState retained = retainsState ? host.retainState() : RetainedState.NONE;
+        RetainedState retained = retainsState ? host.getState().retainState() : RetainedState.NONE;
         host.close();
         openFinishedShard(id, host.getStore(), host.getReport().getCommittedOffsets());
         if (retainsState) {

@@ -3,7 +3,6 @@ package io.sealflow.worker;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
-import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.worker.ShardState.Downloading;
 import io.sealflow.worker.ShardState.Inheriting;
@@ -89,7 +88,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     program = new ShardProgram(context.getFingerprint(), pipeline, null, List.of());
     task = resources.scheduler().createTask(() -> callGuarded(this::runQuantum));
     checkpointTask = resources.scheduler().createTask(() -> callGuarded(this::continueCheckpoint));
-    checkpointTask.setBackground(true);
     maintenanceTask = resources.scheduler().createTask(() -> callGuarded(this::maintainState));
     maintenanceTask.setBackground(true);
     this.origin = origin;
@@ -153,15 +151,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   CheckpointStore getStore() {
     return store;
-  }
-
-  /** Returns the tables that equal the stored checkpoint. Only {@link #close} may follow. */
-  RetainedState retainState() {
-    return state instanceof Running running
-            && running.replica().isAtBoundary()
-            && running.checkpointer().isCheckpointCurrent(List.of())
-        ? running.replica().getEngine().retainState()
-        : RetainedState.NONE;
   }
 
   void close() {
@@ -347,7 +336,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             || replica.processInput()
             || running.limit().continueCodecCheck();
     if (running.checkpointer().isWritingConcurrently()) {
-      checkpointTask.schedule();
+      scheduleCheckpoint(replica.hasInputLimit());
     }
     if (hasWorked && context.getStage().mode().isOrdered()) {
       appliedCuts.storeAppliedCuts(replica);
@@ -358,6 +347,13 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     task.setRunningStep(replica.getRunningStep());
     report.onQuantum(running, hasWorked);
     return hasWorked;
+  }
+
+  /** Outputs wait for the checkpoint of a paused replica, as they do for a restore. */
+  private void scheduleCheckpoint(boolean isPaused) {
+    checkpointTask.setBackground(!isPaused);
+    checkpointTask.setWeight(isPaused ? RESTORE_WEIGHT : 1);
+    checkpointTask.schedule();
   }
 
   private boolean maintainState() {

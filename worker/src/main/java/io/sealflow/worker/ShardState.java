@@ -1,10 +1,12 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
+import io.sealflow.protocol.engine.RetainedState;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.Checkpointer;
 import io.sealflow.worker.handover.Predecessors;
 import io.sealflow.worker.poison.Probe;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,15 @@ sealed interface ShardState {
 
   default @Nullable CheckpointDownload download() {
     return null;
+  }
+
+  /** Returns the tables that equal the stored checkpoint. The replica can then only be closed. */
+  default RetainedState retainState() {
+    return this instanceof Running running
+            && running.replica.isAtBoundary()
+            && running.checkpointer.isCheckpointCurrent(List.of())
+        ? running.replica.getEngine().retainState()
+        : RetainedState.NONE;
   }
 
   /** A checkpoint is being verified or installed, or the outputs are being fenced. */

@@ -26,7 +26,12 @@ final class StateFlush {
   /** A pass that leaves more of the changed state has written mostly active keys. */
   private static final double MAX_REMAINING_SHARE = 0.75;
 
-  private static final long MIN_CYCLE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MIN_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /**
+   * The wait between two checkpoints, relative to their cost. One in progress lengthens a pause.
+   */
+  private static final int WAIT_FACTOR = 10;
 
   /** A flush only shortens the pause, so a slow one is not awaited for longer. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(90).toNanos();
@@ -129,7 +134,8 @@ final class StateFlush {
       return true;
     }
     step = Step.WAITING;
-    nextCheckpointNanos = nowNanos + MIN_CYCLE_NANOS;
+    nextCheckpointNanos =
+        nowNanos + Math.max(MIN_WAIT_NANOS, WAIT_FACTOR * checkpointer.getCostNanos());
     isComplete = true;
     return false;
   }
