@@ -1,29 +1,30 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.archive.Archive;
-import io.sealflow.protocol.archive.ArchiveConfiguration;
-import java.util.ArrayList;
-import io.sealflow.protocol.topology.Bundle;
-import io.sealflow.planner.Bundles;
-import java.time.Duration;
-import io.sealflow.protocol.batch.EncodedBatch;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.HashMap;
-import java.util.List;
-import io.sealflow.protocol.log.LogEntry;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sealflow.engine.PipelineCompiler;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.archive.Archive;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
+import io.sealflow.protocol.archive.SourceHistory;
+import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedObjectStore;
 import io.sealflow.simulator.Simulation;
-import io.sealflow.protocol.archive.SourceHistory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Restores of pipelines and producers that the seeded scenario lacks. */
 class RestoredPipelineTest extends PoisonFixture {
@@ -95,7 +96,10 @@ class RestoredPipelineTest extends PoisonFixture {
     openProducer();
     sendHour(2);
 
-    assertThat(readColumn("subject.out", "release")).hasSize(30).filteredOn(Long.valueOf(1)::equals).hasSize(10);
+    assertThat(readColumn("subject.out", "release"))
+        .hasSize(30)
+        .filteredOn(Long.valueOf(1)::equals)
+        .hasSize(10);
   }
 
   @ParameterizedTest
@@ -127,7 +131,10 @@ class RestoredPipelineTest extends PoisonFixture {
     startCluster(1, createBundle(SOURCE.formatted("producers: [a, b, c]") + COUNTS));
     List<ProducerOptions> members =
         Stream.of("a", "b", "c")
-            .map(name -> ProducerOptions.of("events", name).withAutoSeal(ProducerOptions.AutoSeal.WALL_CLOCK, Duration.ZERO))
+            .map(
+                name ->
+                    ProducerOptions.of("events", name)
+                        .withAutoSeal(ProducerOptions.AutoSeal.WALL_CLOCK, Duration.ZERO))
             .toList();
     members.forEach(member -> await(client.openProducer(member)));
     restoreFromBackup();
@@ -139,7 +146,8 @@ class RestoredPipelineTest extends PoisonFixture {
     await(producers.get(0).flushAutoSeal());
     await(producers.get(1).send(List.of(getWallClockMillis(), 2L)));
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(await(admin.getArchiveStatus(TIMEOUT)).restore().awaitedProducers()).containsExactly("events/c");
+    assertThat(await(admin.getArchiveStatus(TIMEOUT)).restore().awaitedProducers())
+        .containsExactly("events/c");
 
     Producer last = await(client.openProducer(members.getLast()));
     simulation.runFor(Duration.ofSeconds(5));
@@ -180,11 +188,19 @@ class RestoredPipelineTest extends PoisonFixture {
     SourceHistory history = readHistory();
     return Stream.concat(
             history.pages().stream()
-                .flatMap(page -> await(archive.readRecord(page.key(), SourceHistory.Page.class)).increments().stream()),
+                .flatMap(
+                    page ->
+                        await(archive.readRecord(page.key(), SourceHistory.Page.class))
+                            .increments()
+                            .stream()),
             history.recent().stream())
         .flatMap(increment -> increment.objects().stream())
         .flatMap(object -> await(archive.readEntries(object)).stream())
-        .mapToLong(it -> it.entry() instanceof LogEntry.Events events ? EncodedBatch.readRowCount(events.batch()) : 0)
+        .mapToLong(
+            it ->
+                it.entry() instanceof LogEntry.Events events
+                    ? EncodedBatch.readRowCount(events.batch())
+                    : 0)
         .sum();
   }
 
@@ -216,7 +232,8 @@ class RestoredPipelineTest extends PoisonFixture {
   }
 
   private void restartCluster(boolean restores) {
-    cluster.setArchive(new ArchiveConfiguration(store, ArchiveConfiguration.DEFAULT_PERIOD, 2, restores));
+    cluster.setArchive(
+        new ArchiveConfiguration(store, ArchiveConfiguration.DEFAULT_PERIOD, 2, restores));
     cluster.restartOnEmptyDisks();
     client = cluster.connect(simulation.addClient());
     admin = client.getAdminClient();
