@@ -58,8 +58,12 @@ final class ReplicaPreference {
   long beginRequest(int keyCount) {
     hedgeCredit = Math.min(MAX_HEDGE_CREDIT, hedgeCredit + keyCount);
     return Math.max(
-            hedgeCredit > 0 ? MIN_HEDGE_NANOS : UNHEDGED_NANOS, MEDIANS_PER_HEDGE * medianNanos)
+            hasHedgeCredit() ? MIN_HEDGE_NANOS : UNHEDGED_NANOS, MEDIANS_PER_HEDGE * medianNanos)
         + keyCount * HEDGE_NANOS_PER_KEY;
+  }
+
+  boolean hasHedgeCredit() {
+    return hedgeCredit > 0;
   }
 
   void recordHedge(int keyCount) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request to the replicas of a shard. It asks the next replica at once after a refusal, and
- * after a short silence without giving up on the previous one. The first answer counts.
+ * after a short silence without giving up on the previous one. The first answer counts. While a
+ * replica works through earlier requests, only hedges with credit add to the load.
  */
 final class ShardLookup {
   /** The longest wait at a replica. Its refusal afterwards shows that the request was not lost. */
@@ -35,6 +36,10 @@ final class ShardLookup {
     long dueNanos;
     long sentNanos;
     boolean isSent;
+
+    /** The node's last answered request when this attempt was sent or last examined. */
+    long answeredRequestId;
+
     @Nullable Reason refusal;
 
     Attempt(int node, long dueNanos) {
@@ -94,9 +99,15 @@ final class ShardLookup {
       return;
     }
     long nextNanos = timeoutNanos;
+    boolean isQueued = pollQueued();
     for (Attempt attempt : attempts) {
       if (attempt.dueNanos <= nowNanos) {
-        sendAttempt(attempt, nowNanos);
+        if (isQueued && (attempt.isSent || !session.getPreference().hasHedgeCredit())) {
+          attempt.dueNanos =
+              nowNanos + Math.min(RESEND_NANOS, MIN_RETRY_NANOS + nowNanos - terms.startNanos());
+        } else {
+          sendAttempt(attempt, nowNanos);
+        }
       }
       nextNanos = Math.min(nextNanos, attempt.dueNanos);
     }
@@ -105,12 +116,27 @@ final class ShardLookup {
         client.getLoop().schedule(Duration.ofNanos(nextNanos - nowNanos), this::sendDueAttempts);
   }
 
+  /** Returns whether an asked replica has answered earlier requests since the previous call. */
+  private boolean pollQueued() {
+    boolean isQueued = false;
+    for (Attempt attempt : attempts) {
+      if (attempt.isSent) {
+        long answeredId = client.getAnsweredRequestId(attempt.node);
+        isQueued |=
+            attempt.refusal == null && answeredId != attempt.answeredRequestId && answeredId < id;
+        attempt.answeredRequestId = answeredId;
+      }
+    }
+    return isQueued;
+  }
+
   private void sendAttempt(Attempt attempt, long nowNanos) {
     if (!attempt.isSent && !attempt.equals(attempts.get(0))) {
       session.getPreference().recordHedge(keys.size());
     }
     attempt.isSent = true;
     attempt.sentNanos = nowNanos;
+    attempt.answeredRequestId = client.getAnsweredRequestId(attempt.node);
     attempt.dueNanos = nowNanos + RESEND_NANOS;
     int waitMillis =
         (int)

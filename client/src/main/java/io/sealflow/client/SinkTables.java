@@ -9,6 +9,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.ShardPlacement;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,10 @@ final class SinkTables {
   private final String clusterId;
   private final Map<String, TableSession> sessions = new LinkedHashMap<>();
   private final Map<Long, ShardLookup> requests = new LinkedHashMap<>();
+
+  /** By node id, the request that it has answered last. */
+  private final Map<Integer, Long> answeredRequestIds = new HashMap<>();
+
   private long nextRequestId;
 
   SinkTables(EventLoop loop, Network network, ClusterMetadata metadata, String clusterId) {
@@ -32,6 +37,7 @@ final class SinkTables {
     network.setHandler(
         LookupReply.class,
         (peer, reply) -> {
+          answeredRequestIds.put(peer.getNodeId(), reply.requestId());
           ShardLookup request = requests.get(reply.requestId());
           if (request != null) {
             request.onReply(peer.getNodeId(), reply);
@@ -78,6 +84,11 @@ final class SinkTables {
   long addRequest(ShardLookup request) {
     requests.put(nextRequestId, request);
     return nextRequestId++;
+  }
+
+  /** Returns the id of the request that {@code node} has answered last, or -1. */
+  long getAnsweredRequestId(int node) {
+    return answeredRequestIds.getOrDefault(node, -1L);
   }
 
   void removeRequest(long id) {

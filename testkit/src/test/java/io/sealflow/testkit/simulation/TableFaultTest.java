@@ -22,6 +22,7 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,29 @@ class TableFaultTest {
       replica.resume();
       simulation.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aBacklogAtAllReplicasEndsOnceTheLoadIsBelowTheirCapacity(long seed) {
+    startCluster(seed);
+    SimulatedClient client = simulation.addClient();
+    SinkTable table =
+        run.waitFor(
+                "the table", run.getCluster().connect(client).openTable(SimulatedPipeline.TOTALS))
+            .withWait(TIMEOUT);
+    run.waitFor("an answer", table.lookUpKey(1L));
+    // Each link carries about 100 calls a second.
+    for (SimulatedNode replica : replicas) {
+      simulation.getNetwork().setBandwidth(client.getAddress(), replica.getAddress(), 900_000);
+    }
+    List<Long> keys = Collections.nCopies(1000, 1L);
+    for (int count = 0; count < 1000; count++) {
+      var _ = table.lookUpKeys(keys);
+      simulation.runFor(Duration.ofMillis(count < 500 ? 2 : 20));
+    }
+    assertThat(simulation.runUntilDone(table.lookUpKeys(keys), Duration.ofMillis(100)))
+        .hasSameSizeAs(keys);
   }
 
   @ParameterizedTest
