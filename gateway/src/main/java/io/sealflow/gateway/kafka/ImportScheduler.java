@@ -1,76 +1,64 @@
 package io.sealflow.gateway.kafka;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Advances the partitions of an import in rounds. A partition that waits for credit is left out,
- * because only the seals of the others can free the space that it needs.
+ * because only the seals of the others can free the space that it needs. During a large round, the
+ * records of the next one are polled (journal/kafka-rates.md).
  */
-record ImportScheduler(
-    Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports) {
+final class ImportScheduler {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration READ_AHEAD_TIMEOUT = Duration.ofMillis(1);
 
-  /**
-   * A round polls until it has this many records or uncompressed bytes. Kafka's fetch limits count
-   * compressed bytes, so a large {@code max.poll.records} would not bound the heap.
-   */
-  private static final int MAX_ROUND_RECORDS = 100_000;
+  /** A smaller round has no backlog behind it that would repay frequent polls. */
+  private static final int MIN_READ_AHEAD_ROUND_RECORDS = 2000;
 
-  private static final long MAX_ROUND_BYTES = 16 << 20;
+  private final Consumer<byte[], byte[]> reader;
+  private final Map<TopicPartition, PartitionImport> imports;
+  private final PolledRecords polled;
+  private int roundRecordCount;
 
-  /** Polls for the partitions that have no records left; returns whether any has received some. */
+  ImportScheduler(Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports) {
+    this.reader = reader;
+    this.imports = imports;
+    polled = new PolledRecords(reader);
+  }
+
+  Map<TopicPartition, PartitionImport> imports() {
+    return imports;
+  }
+
+  /** Gives records to the partitions that have none left; returns whether any has received some. */
   boolean pollRecords() {
-    if (imports.values().stream().anyMatch(PartitionImport::canSendSlice)) {
-      return false;
-    }
-    imports.forEach(
-        (partition, target) -> {
-          if (target.needsRecords()) {
-            reader.resume(List.of(partition));
-          } else {
-            reader.pause(List.of(partition));
-          }
-        });
-    Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = new HashMap<>();
-    Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>();
-    int recordCount = 0;
-    long byteCount = 0;
-    ConsumerRecords<byte[], byte[]> polled;
-    do {
-      polled = reader.poll(recordCount == 0 ? POLL_TIMEOUT : Duration.ZERO);
-      nextOffsets.putAll(polled.nextOffsets());
-      recordCount += polled.count();
-      for (TopicPartition partition : polled.partitions()) {
-        var added = polled.records(partition);
-        records.computeIfAbsent(partition, _ -> new ArrayList<>()).addAll(added);
-        byteCount += added.stream().mapToLong(ImportScheduler::getRecordBytes).sum();
+    List<TopicPartition> empty = findPartitions(PartitionImport::needsRecords);
+    if (findPartitions(PartitionImport::canSendSlice).isEmpty() && empty.stream().noneMatch(polled::hasRecords)) {
+      polled.selectPartitions(empty);
+      Duration timeout = POLL_TIMEOUT;
+      while (polled.pollRecords(timeout) && !polled.isFull()) {
+        timeout = Duration.ZERO;
       }
-    } while (!polled.isEmpty() && recordCount < MAX_ROUND_RECORDS && byteCount < MAX_ROUND_BYTES);
-    imports.forEach(
-        (partition, target) -> {
-          if (target.needsRecords()) {
-            target.setRecords(
-                records.getOrDefault(partition, List.of()), nextOffsets.get(partition));
-            target.sealIfIdle(
-                () ->
-                    reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE));
-          }
-        });
-    return recordCount > 0;
+    }
+    roundRecordCount = 0;
+    for (TopicPartition partition : empty) {
+      PartitionImport target = Objects.requireNonNull(imports.get(partition));
+      PolledRecords.Partition taken = polled.takeRecords(partition);
+      roundRecordCount += taken.records.size();
+      target.setRecords(taken.records, taken.nextPosition);
+      target.sealIfIdle(() -> reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE));
+    }
+    return roundRecordCount > 0;
   }
 
   /** Returns the offsets without a record that the polls since the last call have passed. */
@@ -81,26 +69,36 @@ record ImportScheduler(
     return gaps;
   }
 
-  private static long getRecordBytes(ConsumerRecord<byte[], byte[]> record) {
-    long byteCount = getLength(record.key()) + getLength(record.value());
-    for (Header header : record.headers()) {
-      byteCount += getLength(header.value());
-    }
-    return byteCount;
-  }
-
-  private static long getLength(byte @Nullable [] bytes) {
-    return bytes == null ? 0 : bytes.length;
-  }
-
   /** Sends one slice of each partition that has none outstanding, and collects the outcomes. */
   void sendSlices() throws InterruptedException, ExecutionException {
-    Collection<PartitionImport> targets = imports.values();
+    List<PartitionImport> senders = imports.values().stream().filter(PartitionImport::canSendSlice).toList();
     // Parsing takes most of an import's time, and partitions share no state.
-    targets.stream().filter(PartitionImport::canSendSlice).toList().parallelStream()
-        .forEach(PartitionImport::sendSlice);
-    for (PartitionImport target : targets) {
+    Runnable send = () -> senders.parallelStream().forEach(PartitionImport::sendSlice);
+    if (roundRecordCount < MIN_READ_AHEAD_ROUND_RECORDS) {
+      send.run();
+    } else {
+      polled.selectPartitions(findPartitions(each -> each.needsRecords() || each.canSendSlice()));
+      readAhead(ForkJoinPool.commonPool().submit(send), senders);
+    }
+    for (PartitionImport target : imports.values()) {
       target.collectOutcomes();
     }
+  }
+
+  /** Only {@code sending} may use {@code senders} until it is done. */
+  private void readAhead(ForkJoinTask<?> sending, List<PartitionImport> senders) throws InterruptedException {
+    while (!polled.isFull() && (!sending.isDone() || senders.stream().anyMatch(PartitionImport::awaitsOutcomes))) {
+      polled.pollRecords(READ_AHEAD_TIMEOUT);
+    }
+    try {
+      sending.get();
+    } catch (ExecutionException _) {
+      // Throws the failure of the task without a wrapper.
+      sending.join();
+    }
+  }
+
+  private List<TopicPartition> findPartitions(Predicate<PartitionImport> condition) {
+    return imports.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import org.apache.kafka.common.network.Selectable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,8 @@ public record KafkaClients(Map<String, String> properties) {
   KafkaConsumer<byte[], byte[]> createConsumer(String groupId) {
     Map<String, Object> config = new HashMap<>(properties);
     config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, DEFAULT_METADATA_AGE_MILLIS);
+    // Kafka's 64 KiB would let a fetch advance only while the consumer is in a poll.
+    config.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
     config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
     config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);

@@ -151,6 +151,11 @@ final class PartitionImport {
     return sliceResult == null && hasUnsentRecords();
   }
 
+  /** Returns whether {@link #collectOutcomes} would wait. */
+  boolean awaitsOutcomes() {
+    return sliceResult != null && !sliceResult.isDone() && System.nanoTime() - sliceDeadlineNanos < 0;
+  }
+
   private boolean hasUnsentRecords() {
     return sentCount < records.size();
   }
