@@ -32,8 +32,9 @@ class StateSizeTest {
         cards: {type: distinct, input: payments, by: [card]}
         ids: {type: distinct, input: payments, by: [id]}
         refunded: {type: distinct, input: refunds, by: [id]}
+        sketches: {type: aggregate, input: payments, by: [hour], compute: {n: approx_count_distinct(card)}}
         best: {type: top, input: hourly, by: [hour], order_by: [total], limit: 1}
-      sinks: [best, recent, cards, ids, refunded]
+      sinks: [best, recent, cards, ids, refunded, sketches]
       """;
 
   @TempDir Path directory;
@@ -51,6 +52,7 @@ class StateSizeTest {
     assertThat(countKeys(components, "recent", "bound_bytes")).isBetween(86.4e6, 86.5e6);
     assertThat(countKeys(components, "ids", "daily_growth_bytes")).isEqualTo(86.4e6);
     assertThat(components.at("/best/state_size/bound_bytes").asDouble()).isLessThan(10e6);
+    assertThat(components.at("/sketches/state_size/bound_bytes").asDouble()).isBetween(32e3, 100e3);
     assertThat(components.at("/ids/state_size/bound_bytes").isNull()).isTrue();
     assertThat(components.at("/refunded/state_size/key_bytes").asLong()).isBetween(16L, 64L);
     assertThat(components.at("/refunded/state_size/daily_growth_bytes").isNull()).isTrue();

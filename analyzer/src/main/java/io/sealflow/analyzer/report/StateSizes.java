@@ -1,5 +1,7 @@
 package io.sealflow.analyzer.report;
 
+import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.StateGrowth;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * lag.
  */
 public final class StateSizes {
+  /** The limit of a distinct count, and what a percentile stores for over four powers of ten. */
+  private static final int MAX_SKETCH_VALUE_COUNT = 4096;
+
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /** What the runtime's tables take. */
@@ -106,13 +111,38 @@ public final class StateSizes {
     long retentionMillis = getRetentionMillis(component);
     long heldMillis = storesRecords ? retentionMillis : getWaitMillis(component, waitTerms);
     double keyCount = Math.min(getMaxKeyCount(component), countRecords(perMilli, retentionMillis));
-    double byteCount = keyCount * keyBytes + countRecords(perMilli, heldMillis) * recordBytes;
+    long sketchBytes = getSketchValueBytes(component.component());
+    double sketchValueCount = sketchBytes == 0 ? 0 : Math.min(keyCount * MAX_SKETCH_VALUE_COUNT, countRecords(perMilli, retentionMillis));
+    double byteCount = keyCount * keyBytes + countRecords(perMilli, heldMillis) * recordBytes
+ + sketchValueCount * sketchBytes;
     if (Double.isFinite(byteCount)) {
       return new StateSize(keyBytes, recordBytes, byteCount, null);
     }
     long growingBytes =
-        (Double.isFinite(keyCount) ? 0 : keyBytes) + (isTimed(heldMillis) ? 0 : recordBytes);
+        (Double.isFinite(keyCount) ? 0 : keyBytes + sketchBytes) + (isTimed(heldMillis) ? 0 : recordBytes);
     return new StateSize(keyBytes, recordBytes, null, perMilli * DAY_MILLIS * growingBytes);
+  }
+
+  /** Returns what a new value adds to all sketches of its key. */
+  private static long getSketchValueBytes(Component component) {
+    List<Expression> expressions =
+        switch (component) {
+          case Component.Aggregate aggregate -> aggregate.compute().stream().map(NamedExpression::expression).toList();
+          case Component.Threshold threshold ->
+              Stream.concat(Stream.of(threshold.when()), threshold.select().stream().map(NamedExpression::expression)).toList();
+          default -> List.of();
+        };
+    return expressions.stream()
+        .flatMap(expression -> Expressions.getAggregates(expression).stream())
+        .distinct()
+        .mapToLong(
+            aggregate ->
+                switch (aggregate.function()) {
+                  case APPROX_COUNT_DISTINCT -> Long.BYTES;
+                  case APPROX_PERCENTILE -> 2 * Long.BYTES;
+                  default -> 0;
+                })
+        .sum();
   }
 
   private static double countRecords(double perMilli, long millis) {

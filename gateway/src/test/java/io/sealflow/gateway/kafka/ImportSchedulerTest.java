@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -222,6 +223,28 @@ class ImportSchedulerTest {
     runRound(scheduler);
     runRound(scheduler);
     assertThat(sentSequences).containsExactly(0L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void recordsPolledDuringALargeRoundAreSentOnceAndNotYetCommitted() throws Exception {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    PartitionImport target = createImport(saved, done);
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
+    LongStream.range(0, 3000).forEach(offset -> addRecord(LAGGING, offset, VALID));
+    assertThat(scheduler.pollRecords()).isTrue();
+    reader.schedulePollTask(
+        () -> {
+          LongStream.range(3000, 3010).forEach(offset -> addRecord(LAGGING, offset, VALID));
+          saved.complete(null);
+        });
+
+    scheduler.sendSlices();
+
+    assertThat(reader.position(LAGGING)).isEqualTo(3010);
+    assertThat(target.getPosition().offset()).isEqualTo(3000);
+    completeRound(scheduler);
+    assertThat(target.getPosition().offset()).isEqualTo(3010);
+    assertThat(sentSequences).isEqualTo(LongStream.range(0, 3010).boxed().toList());
   }
 
   private static String formatEvent(long seconds) {
