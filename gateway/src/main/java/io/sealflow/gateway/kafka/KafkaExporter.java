@@ -21,6 +21,10 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
  */
 public final class KafkaExporter {
   private static final Duration TRANSACTION_DURATION = Duration.ofMillis(100);
+
+  /** Nothing is sent during a commit, so a transaction goes on while records are waiting. */
+  private static final Duration BACKLOG_TRANSACTION_DURATION = Duration.ofMillis(500);
+
   private static final Duration IDLE_COMMIT_PERIOD = Duration.ofSeconds(10);
 
   private final SealflowClient client;
@@ -162,13 +166,16 @@ public final class KafkaExporter {
         SinkBatch batch = consumer.poll(IDLE_COMMIT_PERIOD);
         producer.beginTransaction();
         router.beginTransaction();
-        long deadlineNanos = System.nanoTime() + TRANSACTION_DURATION.toNanos();
+        long startNanos = System.nanoTime();
         while (batch != null) {
           for (ExportEncoder.EncodedRecord record : encoder.encodeBatch(batch, partitionCount)) {
             var unused = producer.send(router.createRecord(record));
           }
-          long remainingNanos = deadlineNanos - System.nanoTime();
-          batch = remainingNanos > 0 ? consumer.poll(Duration.ofNanos(remainingNanos)) : null;
+          long elapsedNanos = System.nanoTime() - startNanos;
+          batch =
+              elapsedNanos < BACKLOG_TRANSACTION_DURATION.toNanos()
+                  ? consumer.poll(Duration.ofNanos(Math.max(0, TRANSACTION_DURATION.toNanos() - elapsedNanos)))
+                  : null;
         }
         commitTransaction(producer, consumer.getCursor());
         if (retentionUpdate.isDone()) {
