@@ -47,6 +47,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Measuring lag](measuring-lag.md)
 - [A dead leader's logs rolled late](bug-dead-leader-stays-live.md)
 - [Avro and Protobuf](kafka-schemas.md)
+- [The rates of Kafka's import and export](kafka-rates.md)
 - [Restarting controllers](controller-restarts.md), and [changing their set](controller-changes.md)
 - [Short sessions that overlap](short-sessions.md)
 - [A million sealed keys](single-key-seals.md)

@@ -55,6 +55,10 @@ The period is event time: a wall clock would make replicas differ. A failed resu
 Half of a session's cost is the queue of session ends, and its probes of single keys. Sparse input is the worst case: `run` took 6.5 s for daily
 totals of 5 million events in 180 days, 23 s for sessions that mostly had one event, and 34 s with `every: 1s`, where each event opened a window of its own.
 
+Sessions then got a heap that compares copied prefixes, and probe 1,024 due keys at once. A batch sorts its keys by their true end, and holds back those beyond its last entry,
+so the output does not depend on which entries were outdated. Together that took 1,880 ns to 1,084 at a load of 40, with an equal checksum; an idle machine takes 694 to 873.
+Sparse `every` takes 1.9 times as long as a plain running sum (21.7 s against 11.6, one run each). Coalescing its windows from the start gave 18.4 s, which is within the noise, and was not kept.
+
 ## Tests
 
 `EventTimeTest`, `PlannedExecutionTest.eventTimeComponentsMatchOracle`, `EventTimeSimulationTest` and `audit/check_event_time.py`.

@@ -17,6 +17,6 @@ An export derives each schema from the subject's latest one. With the sink's own
 **A wrong first version** declared timestamps in milliseconds and wrote microseconds, because `SinkBatch.getSchema` is that of the rounded rows. The round trip in `KafkaFormatTest` showed the year 57971.
 
 **Speed is not established.** At a load average of 150, with 9 million events, JSON imported at 190,000 events/s, Avro at 94,000 and Protobuf at 147,000; exports ran at 180,000 and 280,000. The goals are 1,000,000 and 500,000.
-The second pass doubles the CPU, from 4.4 to about 9 µs. Nothing was profiled, and several imports cannot yet divide one topic.
+The second pass doubles the CPU, from 4.4 to about 9 µs. [Later work](kafka-rates.md) found the limit elsewhere.
 
 The tests use a mock registry. No real one has been tried.

@@ -30,4 +30,19 @@ One run each on a loaded machine, for a count and a sum over 300,000 skewed keys
 | The engine alone (`ShapeBenchmark`), in ns for each event | 82 | 205 | 540 | 501 |
 
 The size has no effect. **The engine alone misses the factor of three.** Sorting and one output row for each record already cost 2.5 times a tumbling aggregate, and
-about half of the profile is cache misses on the queue's lists. Keeping a key's newest rows in its slot was not tried. The engine's figures precede the prefetch of the head list.
+about half of the profile is cache misses on the queue's lists. The engine's figures precede the prefetch of the head list.
+
+## A ring for sums and counts
+
+Two lists meant two objects and two arrays for each record. `NumberQueue` has the oldest row in the slot and both ends in one array. `min`, `max` and distinct counts keep the lists,
+because they need strings or remove the newest row. `ShapeBenchmark`, ns for each event; the checksums are equal:
+
+| | Tumbling | Running | 1 minute | 90 days |
+|---|---|---|---|---|
+| Lists, load 40, one run | 148 | 343 | 910 | 786 |
+| Ring, load 43, one run | 161 | | 789 | 650 |
+| Ring, idle machine, three runs | 100, 118, 126 | 278, 313, 266 | 515, 479, 501 | 408, 555, 438 |
+
+The guess was a factor of 3.2; it is 3.5 to 5.2. The queue is now 40% of the profile. The rest is what a running sum costs too, which alone takes 2.1 to 2.8 times a tumbling one.
+So no queue can meet the factor in the engine alone, unless sorting and output get cheaper. With ingest, replication and output, as a user runs it, the factor is below 2 in time and in CPU
+(`bin/bench-interfaces 1 language`).

@@ -1,7 +1,5 @@
 package io.sealflow.analyzer.report;
 
-import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.model.expression.Expression;
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.StateGrowth;
@@ -12,7 +10,9 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.expression.AggregateFunction;
+import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.NamedExpression;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -112,14 +112,20 @@ public final class StateSizes {
     long heldMillis = storesRecords ? retentionMillis : getWaitMillis(component, waitTerms);
     double keyCount = Math.min(getMaxKeyCount(component), countRecords(perMilli, retentionMillis));
     long sketchBytes = getSketchValueBytes(component.component());
-    double sketchValueCount = sketchBytes == 0 ? 0 : Math.min(keyCount * MAX_SKETCH_VALUE_COUNT, countRecords(perMilli, retentionMillis));
-    double byteCount = keyCount * keyBytes + countRecords(perMilli, heldMillis) * recordBytes
- + sketchValueCount * sketchBytes;
+    double sketchValueCount =
+        sketchBytes == 0
+            ? 0
+            : Math.min(keyCount * MAX_SKETCH_VALUE_COUNT, countRecords(perMilli, retentionMillis));
+    double byteCount =
+        keyCount * keyBytes
+            + countRecords(perMilli, heldMillis) * recordBytes
+            + sketchValueCount * sketchBytes;
     if (Double.isFinite(byteCount)) {
       return new StateSize(keyBytes, recordBytes, byteCount, null);
     }
     long growingBytes =
-        (Double.isFinite(keyCount) ? 0 : keyBytes + sketchBytes) + (isTimed(heldMillis) ? 0 : recordBytes);
+        (Double.isFinite(keyCount) ? 0 : keyBytes + sketchBytes)
+            + (isTimed(heldMillis) ? 0 : recordBytes);
     return new StateSize(keyBytes, recordBytes, null, perMilli * DAY_MILLIS * growingBytes);
   }
 
@@ -127,9 +133,13 @@ public final class StateSizes {
   private static long getSketchValueBytes(Component component) {
     List<Expression> expressions =
         switch (component) {
-          case Component.Aggregate aggregate -> aggregate.compute().stream().map(NamedExpression::expression).toList();
+          case Component.Aggregate aggregate ->
+              aggregate.compute().stream().map(NamedExpression::expression).toList();
           case Component.Threshold threshold ->
-              Stream.concat(Stream.of(threshold.when()), threshold.select().stream().map(NamedExpression::expression)).toList();
+              Stream.concat(
+                      Stream.of(threshold.when()),
+                      threshold.select().stream().map(NamedExpression::expression))
+                  .toList();
           default -> List.of();
         };
     return expressions.stream()

@@ -43,7 +43,8 @@ final class ImportScheduler {
   /** Gives records to the partitions that have none left; returns whether any has received some. */
   boolean pollRecords() {
     List<TopicPartition> empty = findPartitions(PartitionImport::needsRecords);
-    if (findPartitions(PartitionImport::canSendSlice).isEmpty() && empty.stream().noneMatch(polled::hasRecords)) {
+    if (findPartitions(PartitionImport::canSendSlice).isEmpty()
+        && empty.stream().noneMatch(polled::hasRecords)) {
       polled.selectPartitions(empty);
       Duration timeout = POLL_TIMEOUT;
       while (polled.pollRecords(timeout) && !polled.isFull()) {
@@ -56,7 +57,8 @@ final class ImportScheduler {
       PolledRecords.Partition taken = polled.takeRecords(partition);
       roundRecordCount += taken.records.size();
       target.setRecords(taken.records, taken.nextPosition);
-      target.sealIfIdle(() -> reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE));
+      target.sealIfIdle(
+          () -> reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE));
     }
     return roundRecordCount > 0;
   }
@@ -71,7 +73,8 @@ final class ImportScheduler {
 
   /** Sends one slice of each partition that has none outstanding, and collects the outcomes. */
   void sendSlices() throws InterruptedException, ExecutionException {
-    List<PartitionImport> senders = imports.values().stream().filter(PartitionImport::canSendSlice).toList();
+    List<PartitionImport> senders =
+        imports.values().stream().filter(PartitionImport::canSendSlice).toList();
     // Parsing takes most of an import's time, and partitions share no state.
     Runnable send = () -> senders.parallelStream().forEach(PartitionImport::sendSlice);
     if (roundRecordCount < MIN_READ_AHEAD_ROUND_RECORDS) {
@@ -86,8 +89,10 @@ final class ImportScheduler {
   }
 
   /** Only {@code sending} may use {@code senders} until it is done. */
-  private void readAhead(ForkJoinTask<?> sending, List<PartitionImport> senders) throws InterruptedException {
-    while (!polled.isFull() && (!sending.isDone() || senders.stream().anyMatch(PartitionImport::awaitsOutcomes))) {
+  private void readAhead(ForkJoinTask<?> sending, List<PartitionImport> senders)
+      throws InterruptedException {
+    while (!polled.isFull()
+        && (!sending.isDone() || senders.stream().anyMatch(PartitionImport::awaitsOutcomes))) {
       polled.pollRecords(READ_AHEAD_TIMEOUT);
     }
     try {
@@ -99,6 +104,9 @@ final class ImportScheduler {
   }
 
   private List<TopicPartition> findPartitions(Predicate<PartitionImport> condition) {
-    return imports.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
+    return imports.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -174,7 +174,8 @@ public final class KafkaExporter {
           long elapsedNanos = System.nanoTime() - startNanos;
           batch =
               elapsedNanos < BACKLOG_TRANSACTION_DURATION.toNanos()
-                  ? consumer.poll(Duration.ofNanos(Math.max(0, TRANSACTION_DURATION.toNanos() - elapsedNanos)))
+                  ? consumer.poll(
+                      Duration.ofNanos(Math.max(0, TRANSACTION_DURATION.toNanos() - elapsedNanos)))
                   : null;
         }
         commitTransaction(producer, consumer.getCursor());

@@ -153,7 +153,9 @@ final class PartitionImport {
 
   /** Returns whether {@link #collectOutcomes} would wait. */
   boolean awaitsOutcomes() {
-    return sliceResult != null && !sliceResult.isDone() && System.nanoTime() - sliceDeadlineNanos < 0;
+    return sliceResult != null
+        && !sliceResult.isDone()
+        && System.nanoTime() - sliceDeadlineNanos < 0;
   }
 
   private boolean hasUnsentRecords() {

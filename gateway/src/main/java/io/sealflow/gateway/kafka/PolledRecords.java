@@ -63,7 +63,9 @@ final class PolledRecords {
   /** Returns whether any record has arrived. */
   boolean pollRecords(Duration timeout) {
     ConsumerRecords<byte[], byte[]> polled = reader.poll(timeout);
-    polled.nextOffsets().forEach((partition, position) -> getPartition(partition).nextPosition = position);
+    polled
+        .nextOffsets()
+        .forEach((partition, position) -> getPartition(partition).nextPosition = position);
     recordCount += polled.count();
     for (TopicPartition partition : polled.partitions()) {
       Partition target = getPartition(partition);
@@ -86,7 +88,8 @@ final class PolledRecords {
 
   /** One more poll of Kafka's default size could exceed a slice, and take a second round. */
   private boolean hasFullSlice(TopicPartition partition) {
-    return getPartition(partition).records.size() > ProducerState.RECENT_SEQUENCE_COUNT - ConsumerConfig.DEFAULT_MAX_POLL_RECORDS;
+    return getPartition(partition).records.size()
+        > ProducerState.RECENT_SEQUENCE_COUNT - ConsumerConfig.DEFAULT_MAX_POLL_RECORDS;
   }
 
   private Partition getPartition(TopicPartition partition) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A first-in, first-out queue of times, each with an optional number, for each partition of a
- * table. It has a third of the cache misses of a {@link RowQueue} (journal/rolling-windows.md).
+ * table. It has fewer cache misses than a {@link RowQueue} (journal/rolling-windows.md).
  *
  * <p>The first row is in the slot's words, so a key with one record allocates nothing. The others
  * are in a ring buffer. A long queue keeps only both its ends there, and the rows between them in
