@@ -84,9 +84,12 @@ final class StoredScan {
     EntryChunk chunk = chunks.get();
     Batch keys = stored.keyCodec.decodeKeys(chunk.keys());
     EncodedKeys encoded = table.encodeKeys(keys);
+    long[] hashes = new long[keys.rowCount()];
+    Arrays.setAll(hashes, encoded::computeHash);
+    window.prefetchBuckets(hashes, hashes.length);
     int[] rows =
         IntStream.range(0, keys.rowCount())
-            .filter(row -> window.findSlot(encoded, row, false) == SlotStore.NO_SLOT)
+            .filter(row -> window.findSlot(encoded, row, hashes[row], false) == SlotStore.NO_SLOT)
             .toArray();
     if (rows.length > 0) {
       WindowTable buffer = new WindowTable(window.windowValues, table.getStore());
