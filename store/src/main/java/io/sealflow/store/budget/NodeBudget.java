@@ -20,6 +20,9 @@ public final class NodeBudget implements MemoryBudget {
   /** The capacity of the state pool, as a multiple of the limit. */
   private static final double STATE_POOL_FACTOR = 1.25;
 
+  /** A lower limit would make spills small, and their merges wide. */
+  private static final double MIN_LIMIT_SHARE = 0.25;
+
   /** A buffer with a backlog loses its permission to add more before any other does. */
   private final class BufferAccount implements Account {
     private long accountBytes;
@@ -34,7 +37,7 @@ public final class NodeBudget implements MemoryBudget {
     @Override
     public boolean allowsMoreRows() {
       boolean isSmall = accountBytes < unspillableBytes / 4;
-      return !isExceeded() && unspillableBytes < limitBytes / (isSmall ? 2 : 4);
+      return !isExceeded() && unspillableBytes < getCurrentLimitBytes() / (isSmall ? 2 : 4);
     }
 
     /** Such rows must not displace those that no step can apply. */
@@ -52,6 +55,7 @@ public final class NodeBudget implements MemoryBudget {
   private final long limitBytes;
   private final LongSupplier spillSpaceBytes;
   private final MemoryPool statePool;
+  private final long maxStateBytes;
   private final MemoryReservation rowReservation;
   private final List<Spillable> buffers = new ArrayList<>();
   private long usedBytes;
@@ -80,6 +84,7 @@ public final class NodeBudget implements MemoryBudget {
     this.spillSpaceBytes = spillSpaceBytes;
     rowReservation = pool.openReservation();
     statePool = pool.createChild(stateBytes);
+    maxStateBytes = statePool.getCapacityBytes();
   }
 
   @Override
@@ -198,9 +203,20 @@ public final class NodeBudget implements MemoryBudget {
 
   /** Released rows leave the buffers an eighth of the limit, so that spills stay large. */
   public boolean isExceeded() {
-    return usedBytes > limitBytes
-        || (usedBytes + releasedBytes > limitBytes
-            && usedBytes - unspillableBytes > limitBytes / 8);
+    long currentBytes = getCurrentLimitBytes();
+    return usedBytes > currentBytes
+        || (usedBytes + releasedBytes > currentBytes
+            && usedBytes - unspillableBytes > currentBytes / 8);
+  }
+
+  /** A nearly full heap lowers the capacity of the state pool, and the rows' limit with it. */
+  private long getCurrentLimitBytes() {
+    long capacityBytes = statePool.getCapacityBytes();
+    return capacityBytes >= maxStateBytes
+        ? limitBytes
+        : (long)
+            (Math.max(MIN_LIMIT_SHARE, (double) capacityBytes / (double) maxStateBytes)
+                * (double) limitBytes);
   }
 
   public long getUsedBytes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.memory.MemoryPool;
 import org.junit.jupiter.api.Test;
 
 class NodeBudgetTest {
@@ -30,6 +31,17 @@ class NodeBudgetTest {
     public void spill() {
       assertThat(++spillCount).isEqualTo(1);
     }
+  }
+
+  @Test
+  void limitOfRowsShrinksWithTheStatePool() {
+    NodeBudget shrinking = new NodeBudget(1000);
+    shrinking.addUsage(600);
+    assertThat(shrinking.isExceeded()).isFalse();
+
+    MemoryPool statePool = shrinking.getStatePool();
+    statePool.setCapacityBytes(statePool.getCapacityBytes() / 2);
+    assertThat(shrinking.isExceeded()).isTrue();
   }
 
   @Test
