@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks cursors after a restore from older disks, poison records, and replacements that change sources."""
+"""Checks restores from older disks and from the archive, poison records, and replacements that change sources."""
 
 import json
 import re
@@ -48,25 +48,26 @@ def compute_sink(sink: str, events: list[Row]) -> list[Row]:
     return [(*group, value) for group, value in sums.items()]
 
 
+def deliver_windows(session: BulkClient, consumers: dict[str, BulkConsumer], seconds: range) -> dict[str, str]:
+    """Returns by sink the cursor after the records of `seconds`."""
+    send_windows(session, create_events(seconds))
+    for sink, consumer in consumers.items():
+        consumer.read_until(len(compute_sink(sink, create_events(range(seconds.stop)))))
+    return {sink: consumer.run_call("poll")["cursor"] for sink, consumer in consumers.items()}
+
+
 def check_restored_cursors(deployment: Deployment) -> Iterator[str]:
     """All disks return to a copy that was taken in the same timeline. Other events then get the same offsets."""
     cluster = deployment.cluster
     session = open_session(deployment, "events")
     consumers = {sink: BulkConsumer(deployment, sink) for sink in RESTORED_SINKS}
-
-    def deliver_windows(seconds: range) -> dict[str, str]:
-        send_windows(session, create_events(seconds))
-        for sink, consumer in consumers.items():
-            consumer.read_until(len(compute_sink(sink, create_events(range(seconds.stop)))))
-        return {sink: consumer.run_call("poll")["cursor"] for sink, consumer in consumers.items()}
-
-    earlier_cursors = deliver_windows(range(10))
+    earlier_cursors = deliver_windows(session, consumers, range(10))
     data_directory, backup_directory = cluster.file.parent / "data", deployment.directory / "backup"
     cluster.signal_nodes(cluster.nodes, signal.SIGSTOP)
     time.sleep(0.1)
     shutil.copytree(data_directory, backup_directory)
     cluster.signal_nodes(cluster.nodes, signal.SIGCONT)
-    later_cursors = deliver_windows(range(10, 20))
+    later_cursors = deliver_windows(session, consumers, range(10, 20))
     session.run_call("abort")
     cluster.kill_nodes(cluster.nodes)
     cluster.delete_data()
@@ -87,6 +88,40 @@ def check_restored_cursors(deployment: Deployment) -> Iterator[str]:
         rows = BulkConsumer(deployment, sink, cursor=earlier_cursors[sink]).read_to_end()
         yield from describe_differences(f"{sink} after an earlier cursor", rows, compute_sink(sink, new_events))
     connected_client.stop_process()
+
+
+def check_archive(deployment: Deployment) -> Iterator[str]:
+    """All disks are erased, and the archive returns to a backup. The producer resends what followed it."""
+    cluster = deployment.cluster
+    session = open_session(deployment, "events")
+    backup_second = deployment.random.randrange(5, 15)
+    consumers = {sink: BulkConsumer(deployment, sink) for sink in RESTORED_SINKS}
+    earlier_cursors = deliver_windows(session, consumers, range(backup_second))
+    deployment.run_command("cluster", "backup").check_returncode()
+    saved_archive = deployment.directory / "saved-archive"
+    cluster.signal_nodes(cluster.nodes, signal.SIGSTOP)
+    time.sleep(0.1)
+    shutil.copytree(cluster.archive_directory, saved_archive)
+    cluster.signal_nodes(cluster.nodes, signal.SIGCONT)
+    later_cursors = deliver_windows(session, consumers, range(backup_second, 20))
+    session.run_call("abort")
+    cluster.kill_nodes(cluster.nodes)
+    cluster.delete_data()
+    shutil.rmtree(cluster.archive_directory)
+    saved_archive.rename(cluster.archive_directory)
+    cluster.start_nodes(cluster.nodes, "--restore")
+    cluster.wait_until_recovered()
+    deployment.client.stop_process()
+    deployment.client = deployment.start_adapter("ClientAdapter", str(cluster.file))
+    resent_events = create_events(range(backup_second, 30))
+    send_windows(open_session(deployment, "events"), resent_events)
+    for sink in (*RESTORED_SINKS, "counts.rows"):
+        expected = compute_sink(sink, create_events(range(30)))
+        yield from describe_differences(sink, read_drained_sink(deployment, sink), expected)
+    for sink in RESTORED_SINKS:
+        yield from check_refused_cursor(deployment, sink, later_cursors[sink], ("INVALID_CURSOR",))
+        rows = BulkConsumer(deployment, sink, cursor=earlier_cursors[sink]).read_to_end()
+        yield from describe_differences(f"{sink} after an earlier cursor", rows, compute_sink(sink, resent_events))
 
 
 def check_refused_cursor(deployment: Deployment, sink: str, cursor: str, codes: tuple[str, ...]) -> Iterator[str]:
@@ -190,4 +225,6 @@ def check_source_changes(deployment: Deployment) -> Iterator[str]:
 if __name__ == "__main__":
     checks = {"restore": check_restored_cursors, "poison": check_poison_records, "sources": check_source_changes}
     layout = Layout(MINIMAL_NODE_COUNTS)
-    run_suites(__doc__, [Suite(name, "operations.yaml", layout, [check]) for name, check in checks.items()])
+    suites = [Suite(name, "operations.yaml", layout, [check]) for name, check in checks.items()]
+    archived_layout = Layout(MINIMAL_NODE_COUNTS, has_archive=True)
+    run_suites(__doc__, [*suites, Suite("archive", "operations.yaml", archived_layout, [check_archive])])

@@ -64,6 +64,7 @@ class Layout:
     node_counts: dict[str, int]
     settings: dict[str, str] = field(default_factory=dict)
     worker_heap: str = "1g"
+    has_archive: bool = False
 
 
 DEFAULT_LAYOUT = Layout({"controller": 3, "ingest": 4, "worker": 4, "sequencer": 2, "gateway": 1})
@@ -88,7 +89,9 @@ class Cluster:
             for index, node in enumerate(self.nodes)
         ]
         (directory / "logs").mkdir(parents=True)
-        self.file.write_text(json.dumps({"settings": layout.settings, "nodes": entries}, indent=1))
+        self.archive_directory = directory / "archive"
+        settings = layout.settings | ({"archive": self.archive_directory.as_uri()} if layout.has_archive else {})
+        self.file.write_text(json.dumps({"settings": settings, "nodes": entries}, indent=1))
         product.run_command("credentials", "--cluster", self.file)
         self._tls_context = ssl.create_default_context(cafile=directory / "credentials" / "ca.pem")
         self._tls_context.load_cert_chain(directory / "credentials" / "admin.pem")
@@ -105,12 +108,12 @@ class Cluster:
     def get_log_file(self, node: Node) -> Path:
         return self._directory / "logs" / f"{node.name}.log"
 
-    def start_nodes(self, nodes: list[Node]) -> None:
+    def start_nodes(self, nodes: list[Node], *options: str) -> None:
         for node in nodes:
             heap = self._layout.worker_heap if node.role == "worker" else "1g"
             environment = {**os.environ, "SEALFLOW_JAVA_OPTIONS": f"-Xmx{heap} -XX:ActiveProcessorCount=2"}
             with self.get_log_file(node).open("a") as log:
-                command = [str(self._product.launcher), "node", node.name, "--cluster", str(self.file)]
+                command = [str(self._product.launcher), "node", node.name, "--cluster", str(self.file), *options]
                 node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
 
     def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:

@@ -1,5 +1,13 @@
 package io.sealflow.node;
 
+import java.util.stream.Stream;
+
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import java.util.Random;
+import io.sealflow.protocol.seal.SealMap;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -211,6 +219,44 @@ class ArchiveTest {
         .hasSizeLessThan(120);
     restoreCluster();
     job.setClient(client);
+    job.verifySinks();
+  }
+
+  @Test
+  void nodesWriteToNoArchiveButTheLeaders() {
+    List<SimulatedObjectStore> stores = Stream.generate(() -> new SimulatedObjectStore(simulation)).limit(3).toList();
+    cluster.setArchives(node -> new ArchiveConfiguration(stores.get(node.id()), PERIOD, 2, false));
+    cluster.restartOnEmptyDisks();
+    cluster.deployJob().produceHour();
+
+    createBackup();
+
+    assertThat(stores).filteredOn(each -> !each.listObjects("").isEmpty()).hasSize(1);
+  }
+
+  @Test
+  void metadataOfManyPartsIsRestored() {
+    HourlyTotalsJob job = cluster.deployJob();
+    job.produceHour();
+    Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    Random random = new Random(1);
+    List<KeyRange> keys =
+        random.longs(400_000, 100, Long.MAX_VALUE).mapToObj(key -> KeyRange.of(key, key)).toList();
+    waitFor(producer.seal(keys, SealMap.CLOSED));
+    for (String name : List.of("1", "2")) {
+      waitFor(waitFor(client.openProducer(ProducerOptions.of("events", name))).seal(keys, SealMap.CLOSED));
+    }
+    SealMap sealed = SealMap.ofRanges(keys, SealMap.CLOSED);
+    waitUntil(() -> cluster.getMetadata().getClosure(0).region().covers(sealed));
+    createBackup();
+    assertThat(waitFor(archive.readLatestRestorePoint()).metadata().getPartCount()).isGreaterThan(1);
+
+    restoreCluster();
+
+    assertThat(cluster.getMetadata().getClosure(0).region().covers(sealed)).isTrue();
+    job.setClient(client);
+    job.resendLostEvents();
+    job.produceHour();
     job.verifySinks();
   }
 

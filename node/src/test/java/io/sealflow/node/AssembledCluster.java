@@ -37,7 +37,7 @@ final class AssembledCluster {
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
   private boolean upgradesRules = true;
-  private @Nullable ArchiveConfiguration archive;
+  private Function<NodeSpec, @Nullable ArchiveConfiguration> archives = _ -> null;
 
   AssembledCluster(Simulation simulation, List<NodeSpec> nodes) {
     this(simulation, nodes, WorkerSettings.DEFAULT);
@@ -83,8 +83,7 @@ final class AssembledCluster {
                           FeedServer.DEFAULT_PEERS_PER_TICK,
                           upgradesRules
                               ? new CurrentRulesPlanner(context.loop())
-                              : UpgradePlanner.NONE,
-                          archive))));
+                              : UpgradePlanner.NONE, archives.apply(node)))));
     }
   }
 
@@ -133,7 +132,11 @@ final class AssembledCluster {
 
   /** Takes effect at the next start of each node. */
   void setArchive(@Nullable ArchiveConfiguration configuration) {
-    archive = configuration;
+    setArchives(_ -> configuration);
+  }
+
+  void setArchives(Function<NodeSpec, @Nullable ArchiveConfiguration> configurations) {
+    archives = configurations;
   }
 
   /** Erases every disk, and starts every node again. */

@@ -42,6 +42,8 @@ final class CheckpointCopier {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int LASTING_FAILURE_COUNT = 30;
+ private static final long LARGE_STATE_BYTES = 256 << 20;
+ private static final int NO_NODE = -1;
 
   private static final class Shard {
     @Nullable ArchivedCheckpoint latest;
@@ -50,7 +52,7 @@ final class CheckpointCopier {
     List<ArchivedCheckpoint.File> files = List.of();
 
     byte[] copiedPosition = {};
-    int preferredNode = -1;
+    int preferredNode = NO_NODE;
     int failureCount;
     long currentNanos;
     long checkedNanos = Long.MIN_VALUE;
@@ -121,7 +123,7 @@ final class CheckpointCopier {
       }
       shard.checkedNanos = context.getLoop().getMonotonicNanos();
       Map<Integer, ShardStatus.Checkpoint> positions = reports.getUsableCheckpoints(placement);
-      if (!positions.isEmpty()) {
+      if (!positions.isEmpty() && !awaitsPreferredNode(shard, positions)) {
         int nodeId = selectNode(shard, positions, placement.stage() + placement.shard());
         byte[] position = encodePosition(placement, requireNonNull(positions.get(nodeId)));
         if (shard.latest == null || !Arrays.equals(position, shard.copiedPosition)) {
@@ -129,6 +131,15 @@ final class CheckpointCopier {
         }
       }
     }
+  }
+
+  /** A restart takes less time than the upload of a large state from another node. */
+  private boolean awaitsPreferredNode(Shard shard, Map<Integer, ShardStatus.Checkpoint> positions) {
+    return shard.latest != null
+        && shard.preferredNode != NO_NODE
+        && !positions.containsKey(shard.preferredNode)
+        && shard.files.stream().mapToLong(file -> file.contents().sizeBytes()).sum() > LARGE_STATE_BYTES
+        && context.getLoop().getMonotonicNanos() - shard.currentNanos < MAX_LAG_NANOS;
   }
 
   /** Replicas have different files, so a change of the node uploads the whole state. */
@@ -183,7 +194,7 @@ final class CheckpointCopier {
           shard.failure = failure.getMessage();
           shard.checkedNanos = Long.MIN_VALUE;
           if (++shard.failureCount % Replication.REPLICA_COUNT == 0) {
-            shard.preferredNode = -1;
+            shard.preferredNode = NO_NODE;
           }
         });
   }

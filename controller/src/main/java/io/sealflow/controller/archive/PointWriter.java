@@ -134,9 +134,10 @@ final class PointWriter {
   }
 
   private CompletableFuture<Blob> writeSnapshot(MetadataSnapshot snapshot) {
-    byte[] contents = Archive.encodeSnapshot(snapshot);
+    
     String keyPrefix = ArchiveKeys.METADATA + uploads.createId();
-    return retryWrite(() -> archive.writeBlob(keyPrefix, contents));
+    return Archive.encodeSnapshot(snapshot, () -> Futures.awaitDelay(context.getLoop(), Duration.ZERO))
+        .thenCompose(contents -> retryWrite(() -> archive.writeBlob(keyPrefix, contents)));
   }
 
   private CompletableFuture<Void> copyLogs(UploadId id, long clockMillis) {

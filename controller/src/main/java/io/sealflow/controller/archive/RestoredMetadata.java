@@ -1,5 +1,8 @@
 package io.sealflow.controller.archive;
 
+import java.util.function.Predicate;
+import io.sealflow.protocol.topology.Stage;
+
 import io.sealflow.protocol.archive.ArchiveConflictException;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.env.EventLoop;
@@ -130,7 +133,7 @@ final class RestoredMetadata {
           new ShardPlacement(
               placement.stage(),
               placement.shard(),
-              selectNodes(placement.nodes(), NodeRole.WORKER));
+              selectNodes(placement.nodes(), NodeRole.WORKER, node -> matchesStage(node, placement.stage())));
       case Resharding resharding when !resharding.phase().isFinished() ->
           resharding.endAttempt(Resharding.Phase.CANCELLED, "the cluster was restored");
       // A request that continued an opening would skip the events that the restore has lost.
@@ -157,7 +160,7 @@ final class RestoredMetadata {
     List<Replica> replicas =
         retained.isEmpty() && !isOpen
             ? List.of()
-            : selectNodes(log.segments().getLast().getNodeIds(), NodeRole.INGEST).stream()
+            : selectNodes(log.segments().getLast().getNodeIds(), NodeRole.INGEST, _ -> true).stream()
                 .map(nodeId -> new Replica(nodeId, LOST_INCARNATION))
                 .toList();
     List<Segment> segments = new ArrayList<>();
@@ -195,7 +198,7 @@ final class RestoredMetadata {
   }
 
   /** Keeps those of {@code previousIds} that still qualify, and adds nodes of other zones. */
-  private List<Integer> selectNodes(List<Integer> previousIds, NodeRole role) {
+  private List<Integer> selectNodes(List<Integer> previousIds, NodeRole role, Predicate<NodeSpec> isSuitable) {
     Map<Integer, Integer> counts = getReplicaCounts(role);
     List<NodeSpec> selected = new ArrayList<>();
     while (selected.size() < Replication.REPLICA_COUNT) {
@@ -207,7 +210,8 @@ final class RestoredMetadata {
                   Comparator.comparing(this::isDraining)
                       .thenComparing(
                           node -> selected.stream().anyMatch(it -> it.zone().equals(node.zone())))
-                      .thenComparing(node -> !previousIds.contains(node.id()))
+                      .thenComparing(isSuitable.negate()::test)
+ .thenComparing(node -> !previousIds.contains(node.id()))
                       .thenComparing(node -> counts.getOrDefault(node.id(), 0)))
               .orElseThrow(
                   () ->
@@ -218,6 +222,11 @@ final class RestoredMetadata {
       counts.merge(next.id(), 1, Integer::sum);
     }
     return selected.stream().map(NodeSpec::id).toList();
+  }
+
+  private boolean matchesStage(NodeSpec node, int stage) {
+    Stage.Mode mode = archived.getVersions().topology().stages().get(stage).mode();
+    return node.roles().contains(NodeRole.LOOKUP) == (mode == Stage.Mode.TABLE);
   }
 
   private Map<Integer, Integer> getReplicaCounts(NodeRole role) {

@@ -1,5 +1,8 @@
 package io.sealflow.node.archive;
 
+import io.sealflow.protocol.archive.ArchiveOwner;
+import io.sealflow.protocol.env.ObjectStoreException;
+
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveException;
@@ -55,7 +58,9 @@ final class UploadServer {
   private final BufferPool checkpointBuffers;
   private final Map<UploadId, RunningUpload> uploads = new HashMap<>();
 
-  /** A second run of a forgotten upload would overwrite its objects with other contents. */
+  private boolean isArchiveShared;
+
+ /** A second run of a forgotten upload would overwrite its objects with other contents. */
   private UploadId lastForgottenId = new UploadId(0, 0, 0);
 
   UploadServer(
@@ -93,11 +98,33 @@ final class UploadServer {
             started.leader.send(new UploadStatus(id, result));
           };
       Futures.consumeOutcome(
-          CompletableFuture.completedFuture(request).thenCompose(this::runTask),
+          requireSharedArchive(id).thenCompose(_ -> runTask(request)),
           context.loop(),
           finish,
           failure -> finish.accept(new Failure(String.valueOf(failure.getMessage()))));
     }
+  }
+
+  /** A directory that only this machine has would take the objects, and no restore could. */
+  private CompletableFuture<Void> requireSharedArchive(UploadId id) {
+    if (isArchiveShared) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ArchiveOwner.readOwner(archive, id.generation())
+        .exceptionallyCompose(
+            failure ->
+                ObjectStoreException.isMissing(failure)
+                    ? CompletableFuture.completedFuture(new ArchiveOwner(0))
+                    : CompletableFuture.failedFuture(failure))
+        .thenAccept(
+            owner -> {
+              if (owner.clusterId() == 0 || owner.clusterId() != metadata.getClusterId()) {
+                throw new ArchiveException(
+                    "its archive %s is not the one that the leader sees; every node needs the same directory or bucket"
+                        .formatted(archive.getStore().getUrl()));
+              }
+              isArchiveShared = true;
+            });
   }
 
   private CompletableFuture<Result> runTask(Upload request) {

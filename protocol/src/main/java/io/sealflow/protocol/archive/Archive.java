@@ -1,5 +1,8 @@
 package io.sealflow.protocol.archive;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
 import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.bytes.WireWriter;
@@ -132,15 +135,24 @@ public final class Archive {
 
   /** Returns the contents of a blob that holds {@code snapshot}. */
   public static byte[] encodeSnapshot(MetadataSnapshot snapshot) {
+    return encodeSnapshot(snapshot, () -> CompletableFuture.completedFuture(null)).join();
+  }
+
+  /** As the other method, but awaits {@code pause} before each part of about 240 KiB. */
+  public static CompletableFuture<byte[]> encodeSnapshot(
+      MetadataSnapshot snapshot, Supplier<CompletableFuture<Void>> pause) {
     SnapshotParts parts = new SnapshotParts(snapshot);
     WireWriter output = new WireWriter();
     output.writeByte(parts.getFeatureLevel());
-    SnapshotParts.Part part;
-    do {
-      part = parts.encodePart(output.size());
-      output.writeRaw(part.bytes(), 0, part.bytes().length);
-    } while (!part.isLast());
-    return output.toByteArray();
+    AtomicBoolean isComplete = new AtomicBoolean();
+    Runnable encodeNextPart =
+        () -> {
+          SnapshotParts.Part part = parts.encodePart(output.size() - 1);
+          output.writeRaw(part.bytes(), 0, part.bytes().length);
+          isComplete.set(part.isLast());
+        };
+    return Futures.repeatWhile(() -> !isComplete.get(), () -> pause.get().thenRun(encodeNextPart))
+        .thenApply(done -> output.toByteArray());
   }
 
   /** Decodes a result of {@link #encodeSnapshot}. */

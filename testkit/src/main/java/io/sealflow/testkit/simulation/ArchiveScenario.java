@@ -46,7 +46,8 @@ final class ArchiveScenario {
 
   private final Simulation simulation;
   private final RandomGenerator random;
-  private final ClusterSimulation run;
+  private final SimulatedPipeline pipeline;
+ private final ClusterSimulation run;
   private final SimulatedObjectStore store;
   private final Duration period;
   private final @Nullable Replacer replacer;
@@ -63,8 +64,8 @@ final class ArchiveScenario {
     this.simulation = simulation;
     random = simulation.getRandom();
     int changeKind = random.nextInt(4);
-    SimulatedPipeline pipeline =
-        pipelines.getPipeline(random.nextBoolean() ? variant.withKeyedOrder() : variant);
+    SimulatedPipeline.Variant ordered = random.nextBoolean() ? variant.withKeyedOrder() : variant;
+    pipeline = pipelines.getPipeline(changeKind == 2 ? ordered.withTableCount(SimulatedPipeline.TABLES.size()) : ordered);
     run = new ClusterSimulation(simulation, pipelines, pipeline);
     store = new SimulatedObjectStore(simulation);
     period = Duration.ofMillis(random.nextInt(250, 3000));
@@ -83,16 +84,25 @@ final class ArchiveScenario {
   Map<Fault, Long> runScenario() {
     run.startPipeline();
     run.waitFor("the first backup", requestBackup(connectOperator()));
-    for (int count = random.nextInt(4) == 0 ? 2 : 1; count > 0; count--) {
+    if (random.nextInt(4) == 0) {
       runUntilDisaster();
       restoreCluster();
     }
+    runUntilDisaster();
+    LookupChecker lookups = new LookupChecker(pipeline.analysis());
+    run.addMetadataObserver(lookups::observeMetadata);
+    restoreCluster();
+    LookupClient client = pipeline.variant().tableCount() == 0 ? null : new LookupClient(simulation, run, lookups);
     if (random.nextBoolean()) {
       awaitResends();
       run.runFaultRound(false);
     }
     run.finishInputs();
     run.checkOutputs();
+    if (client != null) {
+      client.awaitAnswers(run);
+      lookups.checkAnswers(run.getWorkload().getReaders().getFirst());
+    }
     checkDeletion();
     return run.getFaults().getCounts();
   }

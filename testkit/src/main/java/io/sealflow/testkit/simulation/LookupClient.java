@@ -58,6 +58,14 @@ final class LookupClient {
     return answerCounts.getOrDefault(sink, 0);
   }
 
+  /** Waits for a further answer of each table. */
+  void awaitAnswers(ClusterSimulation run) {
+    for (Map.Entry<String, String> table : SimulatedPipeline.TABLES) {
+      int count = getAnswerCount(table.getKey());
+      run.waitUntil("an answer of " + table.getKey(), () -> getAnswerCount(table.getKey()) > count);
+    }
+  }
+
   private void scheduleCall(String sink) {
     client
         .getLoop()

@@ -56,13 +56,7 @@ final class LookupScenario {
     }
     run.finishInputs();
     run.checkOutputs();
-    for (LookupClient client : clients) {
-      for (Map.Entry<String, String> table : SimulatedPipeline.TABLES) {
-        int count = client.getAnswerCount(table.getKey());
-        run.waitUntil(
-            "an answer of " + table.getKey(), () -> client.getAnswerCount(table.getKey()) > count);
-      }
-    }
+    clients.forEach(client -> client.awaitAnswers(run));
     checker.checkAnswers(run.getWorkload().getReaders().getFirst());
     return run.getFaults().getCounts();
   }
