@@ -119,6 +119,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Time assigned at ingest](assigned-time.md)
 - [Lookups of a stream, and nested fields](stream-lookups.md)
 - [Data that lacks a fact](undecidable-data.md)
+- [Restore points without a pause](archive.md)
 
 ## Measurements
 

@@ -1,16 +1,10 @@
 package io.sealflow.node;
 
-import java.util.stream.Stream;
-
-import io.sealflow.protocol.seal.KeyRange;
-import io.sealflow.client.Producer;
-import io.sealflow.client.ProducerOptions;
-import java.util.Random;
-import io.sealflow.protocol.seal.SealMap;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
@@ -22,14 +16,18 @@ import io.sealflow.protocol.control.HealthRequests;
 import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.SimulatedObjectStore;
 import io.sealflow.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,7 +222,8 @@ class ArchiveTest {
 
   @Test
   void nodesWriteToNoArchiveButTheLeaders() {
-    List<SimulatedObjectStore> stores = Stream.generate(() -> new SimulatedObjectStore(simulation)).limit(3).toList();
+    List<SimulatedObjectStore> stores =
+        Stream.generate(() -> new SimulatedObjectStore(simulation)).limit(3).toList();
     cluster.setArchives(node -> new ArchiveConfiguration(stores.get(node.id()), PERIOD, 2, false));
     cluster.restartOnEmptyDisks();
     cluster.deployJob().produceHour();
@@ -244,12 +243,15 @@ class ArchiveTest {
         random.longs(400_000, 100, Long.MAX_VALUE).mapToObj(key -> KeyRange.of(key, key)).toList();
     waitFor(producer.seal(keys, SealMap.CLOSED));
     for (String name : List.of("1", "2")) {
-      waitFor(waitFor(client.openProducer(ProducerOptions.of("events", name))).seal(keys, SealMap.CLOSED));
+      waitFor(
+          waitFor(client.openProducer(ProducerOptions.of("events", name)))
+              .seal(keys, SealMap.CLOSED));
     }
     SealMap sealed = SealMap.ofRanges(keys, SealMap.CLOSED);
     waitUntil(() -> cluster.getMetadata().getClosure(0).region().covers(sealed));
     createBackup();
-    assertThat(waitFor(archive.readLatestRestorePoint()).metadata().getPartCount()).isGreaterThan(1);
+    assertThat(waitFor(archive.readLatestRestorePoint()).metadata().getPartCount())
+        .isGreaterThan(1);
 
     restoreCluster();
 

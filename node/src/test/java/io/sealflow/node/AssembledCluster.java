@@ -83,7 +83,8 @@ final class AssembledCluster {
                           FeedServer.DEFAULT_PEERS_PER_TICK,
                           upgradesRules
                               ? new CurrentRulesPlanner(context.loop())
-                              : UpgradePlanner.NONE, archives.apply(node)))));
+                              : UpgradePlanner.NONE,
+                          archives.apply(node)))));
     }
   }
 

@@ -42,8 +42,8 @@ final class CheckpointCopier {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int LASTING_FAILURE_COUNT = 30;
- private static final long LARGE_STATE_BYTES = 256 << 20;
- private static final int NO_NODE = -1;
+  private static final long LARGE_STATE_BYTES = 256 << 20;
+  private static final int NO_NODE = -1;
 
   private static final class Shard {
     @Nullable ArchivedCheckpoint latest;
@@ -138,7 +138,8 @@ final class CheckpointCopier {
     return shard.latest != null
         && shard.preferredNode != NO_NODE
         && !positions.containsKey(shard.preferredNode)
-        && shard.files.stream().mapToLong(file -> file.contents().sizeBytes()).sum() > LARGE_STATE_BYTES
+        && shard.files.stream().mapToLong(file -> file.contents().sizeBytes()).sum()
+            > LARGE_STATE_BYTES
         && context.getLoop().getMonotonicNanos() - shard.currentNanos < MAX_LAG_NANOS;
   }
 

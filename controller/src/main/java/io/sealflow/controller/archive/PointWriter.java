@@ -134,9 +134,10 @@ final class PointWriter {
   }
 
   private CompletableFuture<Blob> writeSnapshot(MetadataSnapshot snapshot) {
-    
+
     String keyPrefix = ArchiveKeys.METADATA + uploads.createId();
-    return Archive.encodeSnapshot(snapshot, () -> Futures.awaitDelay(context.getLoop(), Duration.ZERO))
+    return Archive.encodeSnapshot(
+            snapshot, () -> Futures.awaitDelay(context.getLoop(), Duration.ZERO))
         .thenCompose(contents -> retryWrite(() -> archive.writeBlob(keyPrefix, contents)));
   }
 

@@ -1,8 +1,5 @@
 package io.sealflow.controller.archive;
 
-import java.util.function.Predicate;
-import io.sealflow.protocol.topology.Stage;
-
 import io.sealflow.protocol.archive.ArchiveConflictException;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.env.EventLoop;
@@ -34,6 +31,7 @@ import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
+import io.sealflow.protocol.topology.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -42,6 +40,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +132,10 @@ final class RestoredMetadata {
           new ShardPlacement(
               placement.stage(),
               placement.shard(),
-              selectNodes(placement.nodes(), NodeRole.WORKER, node -> matchesStage(node, placement.stage())));
+              selectNodes(
+                  placement.nodes(),
+                  NodeRole.WORKER,
+                  node -> matchesStage(node, placement.stage())));
       case Resharding resharding when !resharding.phase().isFinished() ->
           resharding.endAttempt(Resharding.Phase.CANCELLED, "the cluster was restored");
       // A request that continued an opening would skip the events that the restore has lost.
@@ -160,7 +162,8 @@ final class RestoredMetadata {
     List<Replica> replicas =
         retained.isEmpty() && !isOpen
             ? List.of()
-            : selectNodes(log.segments().getLast().getNodeIds(), NodeRole.INGEST, _ -> true).stream()
+            : selectNodes(log.segments().getLast().getNodeIds(), NodeRole.INGEST, _ -> true)
+                .stream()
                 .map(nodeId -> new Replica(nodeId, LOST_INCARNATION))
                 .toList();
     List<Segment> segments = new ArrayList<>();
@@ -198,7 +201,8 @@ final class RestoredMetadata {
   }
 
   /** Keeps those of {@code previousIds} that still qualify, and adds nodes of other zones. */
-  private List<Integer> selectNodes(List<Integer> previousIds, NodeRole role, Predicate<NodeSpec> isSuitable) {
+  private List<Integer> selectNodes(
+      List<Integer> previousIds, NodeRole role, Predicate<NodeSpec> isSuitable) {
     Map<Integer, Integer> counts = getReplicaCounts(role);
     List<NodeSpec> selected = new ArrayList<>();
     while (selected.size() < Replication.REPLICA_COUNT) {
@@ -211,7 +215,7 @@ final class RestoredMetadata {
                       .thenComparing(
                           node -> selected.stream().anyMatch(it -> it.zone().equals(node.zone())))
                       .thenComparing(isSuitable.negate()::test)
- .thenComparing(node -> !previousIds.contains(node.id()))
+                      .thenComparing(node -> !previousIds.contains(node.id()))
                       .thenComparing(node -> counts.getOrDefault(node.id(), 0)))
               .orElseThrow(
                   () ->

@@ -1,8 +1,5 @@
 package io.sealflow.node.archive;
 
-import io.sealflow.protocol.archive.ArchiveOwner;
-import io.sealflow.protocol.env.ObjectStoreException;
-
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveException;
@@ -14,11 +11,13 @@ import io.sealflow.protocol.archive.ArchiveMessages.Failure;
 import io.sealflow.protocol.archive.ArchiveMessages.Result;
 import io.sealflow.protocol.archive.ArchiveMessages.Upload;
 import io.sealflow.protocol.archive.ArchiveMessages.UploadStatus;
+import io.sealflow.protocol.archive.ArchiveOwner;
 import io.sealflow.protocol.archive.BufferPool;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.UploadContext;
 import io.sealflow.protocol.archive.UploadId;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.env.ObjectStoreException;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -60,7 +59,7 @@ final class UploadServer {
 
   private boolean isArchiveShared;
 
- /** A second run of a forgotten upload would overwrite its objects with other contents. */
+  /** A second run of a forgotten upload would overwrite its objects with other contents. */
   private UploadId lastForgottenId = new UploadId(0, 0, 0);
 
   UploadServer(

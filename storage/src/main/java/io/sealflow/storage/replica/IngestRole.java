@@ -1,7 +1,5 @@
 package io.sealflow.storage.replica;
 
-import io.sealflow.protocol.log.LogMessages.Checkpoint;
-
 
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.archive.ArchiveMessages.ReplicaEnd;

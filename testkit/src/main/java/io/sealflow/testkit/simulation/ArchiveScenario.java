@@ -47,7 +47,7 @@ final class ArchiveScenario {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final SimulatedPipeline pipeline;
- private final ClusterSimulation run;
+  private final ClusterSimulation run;
   private final SimulatedObjectStore store;
   private final Duration period;
   private final @Nullable Replacer replacer;
@@ -65,7 +65,9 @@ final class ArchiveScenario {
     random = simulation.getRandom();
     int changeKind = random.nextInt(4);
     SimulatedPipeline.Variant ordered = random.nextBoolean() ? variant.withKeyedOrder() : variant;
-    pipeline = pipelines.getPipeline(changeKind == 2 ? ordered.withTableCount(SimulatedPipeline.TABLES.size()) : ordered);
+    pipeline =
+        pipelines.getPipeline(
+            changeKind == 2 ? ordered.withTableCount(SimulatedPipeline.TABLES.size()) : ordered);
     run = new ClusterSimulation(simulation, pipelines, pipeline);
     store = new SimulatedObjectStore(simulation);
     period = Duration.ofMillis(random.nextInt(250, 3000));
@@ -92,7 +94,8 @@ final class ArchiveScenario {
     LookupChecker lookups = new LookupChecker(pipeline.analysis());
     run.addMetadataObserver(lookups::observeMetadata);
     restoreCluster();
-    LookupClient client = pipeline.variant().tableCount() == 0 ? null : new LookupClient(simulation, run, lookups);
+    LookupClient client =
+        pipeline.variant().tableCount() == 0 ? null : new LookupClient(simulation, run, lookups);
     if (random.nextBoolean()) {
       awaitResends();
       run.runFaultRound(false);
