@@ -65,6 +65,7 @@ class FaultSchedule:
             self._stop_zone,
             self._kill_repeatedly,
             self._drain_nodes,
+            self._restart_zones,
         ]
         return rounds
 
@@ -163,6 +164,16 @@ class FaultSchedule:
             self._cluster.signal_nodes(nodes, signal.SIGSTOP)
             time.sleep(ZONE_OUTAGE_SECONDS)
             self._cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    def _restart_zones(self) -> None:
+        """A rolling restart, in which all nodes of a zone hand their work over at once."""
+        for zone in sorted({node.zone for node in self._cluster.nodes}):
+            nodes = [node for node in self._cluster.nodes if node.zone == zone]
+            self._record_fault("stop", ", ".join(node.name for node in nodes))
+            self._cluster.stop_nodes(nodes)
+            self._cluster.start_nodes(nodes)
+            with self._recording.replacement_lock:
+                self._cluster.wait_until_recovered()
 
     def _kill_repeatedly(self) -> None:
         """Kills nodes while others, or they themselves, still recover."""
