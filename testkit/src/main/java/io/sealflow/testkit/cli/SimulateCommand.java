@@ -65,6 +65,9 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--slow-nodes", description = "As --groups, with slow nodes and bursts.")
   private boolean hasSlowNodes;
 
+  @Option(names = "--restarts", description = "Restart each node in turn, with a handover.")
+  private boolean hasRestarts;
+
   @Option(names = "--lookups", description = "Give sinks keys, and check lookups in their tables.")
   private boolean hasLookups;
 
@@ -94,6 +97,7 @@ final class SimulateCommand implements Callable<Integer> {
                 hasPoisonRecords,
                 hasGroups,
                 hasSlowNodes,
+                hasRestarts,
                 hasLookups,
                 hasArchive)
             .filter(isSet -> isSet)
@@ -101,7 +105,7 @@ final class SimulateCommand implements Callable<Integer> {
         > 1) {
       throw new CommandException(
           ExitStatus.USAGE,
-          "--archive, --groups, --lookups, --replace, --reshard, --poison and --slow-nodes exclude each other");
+          "--archive, --groups, --lookups, --replace, --reshard, --restarts, --poison and --slow-nodes exclude each other");
     }
     seeds =
         seedRanges.stream()
@@ -157,6 +161,9 @@ final class SimulateCommand implements Callable<Integer> {
     }
     if (reshards) {
       return SeedRunner.Scenario.RESHARDINGS;
+    }
+    if (hasRestarts) {
+      return SeedRunner.Scenario.RESTARTS;
     }
     if (hasSlowNodes) {
       return SeedRunner.Scenario.SLOW_NODES;

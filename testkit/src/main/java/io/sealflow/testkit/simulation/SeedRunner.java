@@ -43,7 +43,9 @@ public final class SeedRunner {
     /** See {@link LookupScenario}. */
     LOOKUPS,
     /** See {@link ArchiveScenario}. */
-    ARCHIVE
+    ARCHIVE,
+    /** See {@link RestartScenario}. */
+    RESTARTS
   }
 
   private final PipelineCache pipelines = new PipelineCache();
@@ -90,6 +92,9 @@ public final class SeedRunner {
             case POISON_RECORDS -> new PoisonScenario(simulation, pipelines, variant).runScenario();
             case LOOKUPS -> new LookupScenario(simulation, pipelines, variant).runScenario();
             case ARCHIVE -> new ArchiveScenario(simulation, pipelines, variant).runScenario();
+            case RESTARTS ->
+                new RestartScenario(simulation, pipelines, pipelines.getPipeline(variant))
+                    .runScenario();
             case GROUPS, SLOW_NODES ->
                 new GroupScenario(simulation, pipelines, pipelines.getPipeline(variant))
                     .runScenario(kind == Scenario.SLOW_NODES);
