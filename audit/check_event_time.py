@@ -7,7 +7,7 @@ import random
 import statistics
 from bisect import bisect_right
 from collections.abc import Iterator
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from decimal import ROUND_HALF_UP, Context, Decimal
 from fractions import Fraction
 from typing import NamedTuple
@@ -27,6 +27,7 @@ ROUND_PAYMENT_COUNT = 10_000
 SEAL_LAG_MS = 3_000
 CARD_COUNT = 2_000
 CURRENCIES = ("EUR", "GBP", "JPY", "CHF", "SEK")
+CLOCK_TOLERANCE = timedelta(seconds=2)
 CENT = Decimal("0.01")
 # The durations of event_time.yaml.
 RATE_TTL_MS, AMOUNT_TTL_MS, ROLLING_SIZE_MS, SESSION_GAP_MS, PERIOD_MS = 20_000, 30_000, 45_000, 5_000, 7_000
@@ -176,6 +177,24 @@ def produce_round(
         run_command(deployment, "produce", source, str(file), "--producer", "a", *seal_options)
 
 
+def produce_arrivals(deployment: Deployment, round_index: int, ids: list[int]) -> None:
+    """Seals nothing, and sends a time that must be ignored."""
+    file = deployment.directory / f"arrivals-{round_index}.csv"
+    file.write_text("id,time\n" + "".join(f"{event_id},2001-01-01T00:00:00Z\n" for event_id in ids))
+    run_command(deployment, "produce", "arrivals", str(file), "--producer", "a")
+
+
+def check_arrivals(deployment: Deployment, ids: list[int], start_time: datetime) -> Iterator[str]:
+    """The source must close by itself, with times of this run in the order of sending."""
+    lines = run_command(deployment, "consume", "arrival_pairs", "--follow", "--limit", str(len(ids))).splitlines()
+    records = list(map(json.loads, lines))
+    actual = [(record["previous_id"], record["id"]) for record in records]
+    yield from describe_differences("arrival_pairs", actual, list(itertools.pairwise([None, *ids])))
+    times = [datetime.fromisoformat(record["time"]) for record in records]
+    if min(times) < start_time - CLOCK_TOLERANCE or max(times) > datetime.now(UTC) + CLOCK_TOLERANCE:
+        yield f"the assigned times range from {min(times)} to {max(times)}, but the run started at {start_time}"
+
+
 def run_command(deployment: Deployment, *arguments: str) -> str:
     result = deployment.run_command(*arguments)
     if result.returncode:
@@ -201,16 +220,22 @@ def check_event_time(deployment: Deployment) -> Iterator[str]:
     ]
     payments: list[Payment] = []
     rates: list[Rate] = []
+    arrival_ids: list[int] = []
+    start_time = datetime.now(UTC)
     for index in range(len(faults) + 1):
         new_payments, new_rates = draw_payments(generator, index), draw_rates(generator, index)
         payments += new_payments
         rates += new_rates
+        new_ids = generator.sample([payment.id for payment in new_payments], ROUND_PAYMENT_COUNT)
+        arrival_ids += new_ids
+        produce_arrivals(deployment, index, new_ids)
         if index < len(faults):
             sealed_time = START_TIME_MS + (index + 1) * ROUND_MS - SEAL_LAG_MS
             produce_round(deployment, index, new_payments, new_rates, "--seal-before", str(sealed_time))
             faults[index]()
         else:
             produce_round(deployment, index, new_payments, new_rates, "--seal-all")
+    yield from check_arrivals(deployment, arrival_ids, start_time)
     expected = compute_sinks(sorted(payments), rates)
     for sink, rows in expected.items():
         lines = run_command(deployment, "consume", sink).splitlines()

@@ -16,7 +16,16 @@ sources:
     seal: [time]
     producers: [a]
     session_timeout: never
+  arrivals:
+    fields: {id: int64, time: {type: timestamp, assigned: ingest}}
+    producers: [a]
 components:
+  arrival_pairs:
+    type: aggregate
+    input: arrivals
+    by: []
+    rolling: {time: time, size: 1d}
+    compute: {id: id, previous_id: lag(id), time: time}
   priced: {type: lookup, input: payments, stream: rates, on: [currency], ttl: 20s}
   converted: {type: map, input: priced, select: {id: id, value: "round(amount * rate, 2)"}}
   labels:
@@ -59,4 +68,4 @@ components:
     emit: running
     every: 7s
     compute: {time: time, balance: sum(amount)}
-sinks: [converted, labels, first_amounts, profiles, statistics, sessions, {stream: balances, key: [card]}]
+sinks: [arrival_pairs, converted, labels, first_amounts, profiles, statistics, sessions, {stream: balances, key: [card]}]
