@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,65 @@ class EventTimeTest {
     assertThat(Collections.max(diskBytes.subList(36, 48)))
         .as("%s", diskBytes)
         .isLessThan(2 * earlyBytes);
+  }
+
+  /** Thousands of sessions end at each of a few times, and most were extended after their start. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionsAreEmittedByEndAndThenByKey(boolean restarts) throws IOException {
+    PipelineFixture test =
+        new PipelineFixture(createText(SESSIONS), Map.of("shards", "1"), Long.MAX_VALUE);
+    Random random = new Random(1);
+    test.append(
+        "events",
+        LongStream.range(0, 16_000)
+            .flatMap(index -> LongStream.of(random.nextInt(4), index / 2, 0))
+            .toArray());
+    assertThat(sealAndRead(test, 1000)).isEmpty();
+    if (restarts) {
+      test.replace(createText(SESSIONS), 1, "result");
+    }
+
+    assertThat(
+            sealAndRead(test, 3000).stream()
+                .map(row -> (Long) row.get(2) * 8000 + (Long) row.getFirst()))
+        .hasSize(8000)
+        .isSorted();
+  }
+
+  /** Bursts and pauses make the queue of one key grow into pages, shrink and empty. */
+  @Test
+  void rollingSumFollowsBurstsAndPauses() {
+    PipelineFixture test =
+        loadPipeline(
+            ROLLING.replace("sum(value)", "sum(value), n: count(*) FILTER (WHERE value % 3 = 0)"));
+    Random random = new Random(1);
+    long[] times = new long[40_000];
+    for (int index = 1, step = 1; index < times.length; index++) {
+      step = random.nextInt(700) == 0 ? 1 << random.nextInt(7) : step;
+      times[index] =
+          times[index - 1] + step + (random.nextInt(500) == 0 ? random.nextInt(2500) : 0);
+    }
+    test.append(
+        "events",
+        IntStream.range(0, times.length)
+            .boxed()
+            .flatMapToLong(index -> LongStream.of(times[index], 1, index))
+            .toArray());
+
+    List<List<Object>> rows = sealAndRead(test, Long.MAX_VALUE);
+
+    for (int last = 0, first = 0; last < times.length; last++) {
+      while (times[last] - times[first] >= 2000) {
+        first++;
+      }
+      assertThat(rows.get(last))
+          .isEqualTo(
+              createRow(
+                  1,
+                  (long) (first + last) * (last - first + 1) / 2,
+                  last / 3 - Math.floorDiv(first - 1, 3)));
+    }
   }
 
   @Test
