@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.operators.expression.VectorBuilder;
@@ -8,7 +7,6 @@ import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Column;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FloatSumAccumulator(
     StateLayout.Flag hasValue, int word, StateLayout.@Nullable Flag hasOverflowed)
-    implements Accumulator {
+    implements OrderedAccumulator {
   @Override
   public void addRows(Slots slots, Column argument, long[] mask, @Nullable VectorBuilder running) {
     for (int row = 0; row < slots.getCount(); row++) {
@@ -60,24 +58,5 @@ record FloatSumAccumulator(
     if (hasOverflowed != null) {
       hasOverflowed.mergeFlag(slots, source);
     }
-  }
-
-  @Override
-  public List<Field> getPartialFields() {
-    throw createUnsupportedException();
-  }
-
-  @Override
-  public List<Column> readPartials(Slots slots) {
-    throw createUnsupportedException();
-  }
-
-  @Override
-  public void mergePartials(Slots slots, List<Column> partials, @Nullable VectorBuilder running) {
-    throw createUnsupportedException();
-  }
-
-  private static UnsupportedOperationException createUnsupportedException() {
-    return new UnsupportedOperationException("a float64 sum cannot be combined");
   }
 }
