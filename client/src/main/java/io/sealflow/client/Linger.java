@@ -44,6 +44,11 @@ final class Linger {
     return delayNanos;
   }
 
+  /** Returns whether the replicas are so slow that even periodic batches should wait. */
+  boolean areCommitsSlow() {
+    return meanCommitNanos / 2 > MIN_LINGER_NANOS;
+  }
+
   void recordFlush(long nowNanos, boolean isSingleCall) {
     lastFlushNanos = nowNanos;
     if (!isSingleCall) {

@@ -2,6 +2,7 @@ package io.sealflow.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.logclient.writer.ArrivalForecast;
 import io.sealflow.client.Producer.Backpressure;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.logclient.writer.QuorumWriter;
@@ -29,6 +30,9 @@ final class ProducerSession {
 
   /** Without new events for this long, retries no longer wait for the rest of their range. */
   private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Belongs to the {@link FlushScheduler}. */
+  final ArrivalForecast.Sender arrivals = new ArrivalForecast.Sender();
 
   private final EventLoop loop;
   private final ProducerOptions options;

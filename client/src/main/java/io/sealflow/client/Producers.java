@@ -24,10 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The producers of one event loop. They append together, so that they share messages: at once after
- * an idle period, and otherwise as {@link Linger} decides.
- */
+/** The producers of one event loop. */
 final class Producers {
 
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
@@ -38,14 +35,11 @@ final class Producers {
   private final LogWriters writers;
   private final ControllerClient controllers;
   private final Set<ProducerSession> sessions = new LinkedHashSet<>();
-  private final Queue<ProducerSession> readySessions = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final Set<Opening> openings = new LinkedHashSet<>();
   private final ReplayMemory replayMemory;
   private final CallbackExecutor callbacks;
-  private final Linger linger = new Linger();
+  private final FlushScheduler flushes;
   private EventLoop.@Nullable Timer ticker;
-  private @Nullable ProducerSession lastFlushedSession;
   private long lastAlarmPollNanos;
   private List<String> storageAlarms = List.of();
 
@@ -60,6 +54,7 @@ final class Producers {
     this.controllers = controllers;
     this.loop = loop;
     this.writers = writers;
+    flushes = new FlushScheduler(loop);
   }
 
   /** Includes those that are being opened. */
@@ -81,53 +76,6 @@ final class Producers {
   void abortAll(String reason) {
     List.copyOf(openings).forEach(opening -> opening.onFenced(reason));
     List.copyOf(sessions).forEach(session -> session.end(Code.OUTCOME_UNKNOWN, reason));
-  }
-
-  private void markReady(ProducerSession session) {
-    readySessions.add(session);
-    if (!flushScheduled.getAndSet(true)) {
-      loop.execute(this::scheduleFlush);
-    }
-  }
-
-  private void scheduleFlush() {
-    // The flush that follows an awaited call belongs to that call, and shows no steady load.
-    if (hasOneSessionWithCallCount(0)) {
-      appendReadySessions();
-      return;
-    }
-    ProducerSession first = readySessions.peek();
-    long delayNanos =
-        linger.planFlush(
-            loop.getMonotonicNanos(),
-            lastFlushedSession == null || lastFlushedSession.isAcknowledged(),
-            first != null && first.getBuffer().hasBatch());
-    if (delayNanos > 0) {
-      loop.schedule(Duration.ofNanos(delayNanos), this::flushSessions);
-    } else {
-      flushSessions();
-    }
-  }
-
-  private void flushSessions() {
-    // The last flush may have taken the session that scheduled this one.
-    if (!readySessions.isEmpty()) {
-      linger.recordFlush(loop.getMonotonicNanos(), hasOneSessionWithCallCount(1));
-    }
-    appendReadySessions();
-  }
-
-  private boolean hasOneSessionWithCallCount(int callCount) {
-    return readySessions.size() == 1
-        && readySessions.element().getBuffer().getCallCount() == callCount;
-  }
-
-  private void appendReadySessions() {
-    flushScheduled.set(false);
-    for (int remaining = readySessions.size(); remaining > 0; remaining--) {
-      lastFlushedSession = readySessions.remove();
-      lastFlushedSession.appendRequests();
-    }
   }
 
   private void handleTick() {
@@ -201,7 +149,7 @@ final class Producers {
               writer,
               replayMemory,
               callbacks,
-              Producers.this::markReady);
+              flushes::markReady);
       session = opened;
       sessions.add(opened);
       if (ticker == null) {
@@ -235,7 +183,7 @@ final class Producers {
 
     @Override
     public void onCommitted(long endOffset) {
-      linger.recordCommit(requireNonNull(session).getOldestAppendAgeNanos(), sessions.size());
+      flushes.recordCommit(requireNonNull(session).getOldestAppendAgeNanos(), sessions.size());
       session.handleCommit();
     }
 

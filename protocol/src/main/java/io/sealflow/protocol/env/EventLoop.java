@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * The thread, clock and random source of a set of state machines. Only {@link #execute} may be
+ * The thread, clock and random source of a set of state machines. Only {@link #execute} and {@link #getMonotonicNanos} may be
  * called from another thread. An exception that escapes a task stops a node.
  */
 public interface EventLoop extends Executor {
