@@ -112,7 +112,7 @@ public final class PartitionCloser {
     }
     boolean isWhole = match == PartitionSelector.Match.ALL;
     if (isWhole && !isFinishing) {
-      slices.add(() -> table.removeWindow(window));
+      slices.add(() -> beginWindowRemoval(window));
       return;
     }
     table.accessWindow(window, window.getPartitionCount());
@@ -236,12 +236,26 @@ public final class PartitionCloser {
     planRemoval(window, isWhole);
   }
 
+  /** A snapshot in progress needs the window first, which can take 100 ms. */
+  private void beginWindowRemoval(WindowTable window) {
+    BooleanSupplier removal =
+        () -> {
+          TableSnapshot snapshot = table.getStore().snapshot;
+          boolean isPreserved = snapshot == null || snapshot.preserveNextBlock(window);
+          if (isPreserved) {
+            table.removeWindow(window);
+          }
+          return isPreserved;
+        };
+    repeatedSlice = removal.getAsBoolean() ? null : removal;
+  }
+
   private void planRemoval(WindowTable window, boolean isWhole) {
     if (isStateRetained) {
       // Ends the call even if no partition matches, so that loaded partitions can be evicted.
       slices.add(() -> {});
     } else if (isWhole) {
-      slices.add(() -> table.removeWindow(window));
+      slices.add(() -> beginWindowRemoval(window));
     } else {
       slices.add(() -> startStoredRemoval(window));
       slices.add(() -> removeMatchingPartitions(window));

@@ -45,6 +45,8 @@ public final class TableSnapshot implements AutoCloseable {
   /** One bit for each slot number of the start; it is clear once the slot needs no writing. */
   private final long[] pendingBits;
 
+  private int[] pendingSlots = {};
+
   /** The first failure of a write that an access to the table has caused. */
   private @Nullable Exception failure;
 
@@ -114,12 +116,23 @@ public final class TableSnapshot implements AutoCloseable {
 
   /** Writes the pending ones among the first {@code count} of {@code slots}, which may repeat. */
   void preserveSlots(int[] slots, int count) {
-    int[] pending = new int[count + 1];
-    int pendingCount = 0;
+    if (pendingSlots.length <= count) {
+      pendingSlots = new int[count + 1];
+    }
+    int[] pending = pendingSlots;
+    // Most slots are written already, and need neither a store nor the cache miss of their flags.
+    int candidateCount = 0;
     for (int index = 0; index < count; index++) {
-      pending[pendingCount] = slots[index];
-      pendingCount += getPendingBit(slots[index]);
-      excludeSlot(slots[index]);
+      int slot = slots[index];
+      pending[candidateCount] = slot;
+      candidateCount += slot >>> 6 < pendingBits.length ? (int) (pendingBits[slot >>> 6] >>> slot) & 1 : 0;
+    }
+    int pendingCount = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      int slot = pending[index];
+      pending[pendingCount] = slot;
+      pendingCount += getPendingBit(slot);
+      excludeSlot(slot);
     }
     try {
       while (pendingCount > 0) {
@@ -132,14 +145,24 @@ public final class TableSnapshot implements AutoCloseable {
 
   /** Writes all pending slots of {@code window}, whose pages are about to be freed. */
   void preserveWindow(WindowTable window) {
-    WindowScan scan = scans.remove(window);
+    boolean isComplete = false;
+    while (!isComplete) {
+      isComplete = preserveNextBlock(window);
+    }
+  }
+
+  /** Does one block of {@link #preserveWindow}; returns true if no slot of it is left to write. */
+  boolean preserveNextBlock(WindowTable window) {
+    WindowScan scan = scans.get(window);
     try {
-      for (boolean isComplete = scan == null; scan != null && !isComplete; ) {
-        isComplete = continueScan(window, scan);
+      if (scan != null && !continueScan(window, scan)) {
+        return false;
       }
     } catch (IOException | RuntimeException exception) {
       abort(exception);
     }
+    scans.remove(window);
+    return true;
   }
 
   /** The operator must not see the failure, or its output would differ from that of its peers. */
