@@ -27,6 +27,9 @@ public final class NodeJvm {
    */
   private static final int MAX_SERIAL_NODE_COUNT = 4;
 
+  /** From this heap on, even two nodes have enough survivors to need a parallel collector. */
+  private static final long MIN_PARALLEL_HEAP_BYTES = 2L << 30;
+
   private static final double DEFAULT_MEMORY_FRACTION = 0.6;
 
   /** The JVM prints the advice itself, because no Java code runs between the error and the exit. */
@@ -116,6 +119,8 @@ public final class NodeJvm {
     long maxYoungBytes = roles.contains(NodeRole.WORKER) ? MAX_WORKER_YOUNG_BYTES : MAX_YOUNG_BYTES;
     long youngBytes =
         Math.min(heapBytes / 4, maxYoungBytes * (nodes.size() + 1) / (isControllerOnly ? 8 : 2));
+    boolean isParallel =
+        nodes.size() > (heapBytes < MIN_PARALLEL_HEAP_BYTES ? MAX_SERIAL_NODE_COUNT : 1);
     List<String> options = new ArrayList<>();
     Collections.addAll(
         options,
@@ -124,7 +129,7 @@ public final class NodeJvm {
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
         // A node is one busy thread, so it is sized alike on a machine of any core count.
         "-XX:ActiveProcessorCount=" + Math.max(2, nodes.size()),
-        nodes.size() <= MAX_SERIAL_NODE_COUNT ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+        isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
         // A full collection would otherwise keep garbage of up to 5% of the old generation's size.
         "-XX:MarkSweepDeadRatio=0",
         "-XX:+UseCompactObjectHeaders",
