@@ -1,5 +1,6 @@
 package io.sealflow.controller.agent;
 
+import org.jspecify.annotations.Nullable;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -11,6 +12,7 @@ public final class Throttle {
   private final Runnable task;
   private long nextRunNanos;
   private boolean isScheduled;
+  private EventLoop.@Nullable Timer timer;
 
   public Throttle(EventLoop loop, Duration interval, Runnable task) {
     this(loop, interval::toNanos, task);
@@ -32,8 +34,22 @@ public final class Throttle {
     if (delayNanos <= 0) {
       loop.execute(this::runTask);
     } else {
-      loop.schedule(Duration.ofNanos(delayNanos), this::runTask);
+      timer = loop.schedule(Duration.ofNanos(delayNanos), this::runTask);
     }
+  }
+
+  /** As {@link #requestRun}, but at once if the interval ends within {@code toleranceNanos}. */
+  public void requestEarlyRun(long toleranceNanos) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nextRunNanos - nowNanos <= toleranceNanos) {
+      nextRunNanos = nowNanos;
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+        isScheduled = false;
+      }
+    }
+    requestRun();
   }
 
   /** Called by a task that found nothing to do, to allow the next run after a fifth of the time. */
@@ -43,6 +59,7 @@ public final class Throttle {
 
   private void runTask() {
     isScheduled = false;
+    timer = null;
     nextRunNanos = loop.getMonotonicNanos() + intervalNanos.getAsLong();
     task.run();
   }

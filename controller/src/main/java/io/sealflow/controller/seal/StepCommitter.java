@@ -61,7 +61,7 @@ public final class StepCommitter {
     schedule = new StepSchedule(context, progress);
     throttle = new Throttle(context.getLoop(), schedule::getMinIntervalNanos, this::proposeStep);
     lastStepNanos = context.getLoop().getMonotonicNanos();
-    progress.setChangeListener(this::requestStep);
+    progress.setChangeListener(this::handleProgress);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.REPLACEMENT)
@@ -104,6 +104,13 @@ public final class StepCommitter {
   private void requestStep() {
     hasUnexaminedChange = true;
     throttle.requestRun();
+  }
+
+  private void handleProgress() {
+    if (schedule.pollPromptAdvance()) {
+      throttle.requestEarlyRun(StepSchedule.ALIGNMENT_NANOS);
+    }
+    requestStep();
   }
 
   private void checkClock() {

@@ -24,8 +24,14 @@ final class StepSchedule {
   /** Slightly less than two periods of slow reports, so that a report seldom waits. */
   static final long MAJOR_INTERVAL_NANOS = Duration.ofMillis(95).toNanos();
 
-  /** Slightly less than two batch intervals of a typical producer. */
-  private static final long MINOR_INTERVAL_NANOS = Duration.ofMillis(18).toNanos();
+  /**
+   * A minor step is proposed up to this much early, at the moment at which more becomes closable.
+   * On a fixed interval, even its latest marks would have waited for half their period.
+   */
+  static final long ALIGNMENT_NANOS = Duration.ofMillis(11).toNanos();
+
+  /** With {@link #ALIGNMENT_NANOS}, two batch intervals of a typical producer. */
+  private static final long MINOR_INTERVAL_NANOS = Duration.ofMillis(26).toNanos();
 
   /** A step has a position for each producer, so this bounds the bytes of steps in a second. */
   private static final long MINOR_NANOS_PER_PRODUCER = 100_000;
@@ -40,6 +46,7 @@ final class StepSchedule {
   private final ClusterMetadata metadata;
   private final SealProgress progress;
   private long lastMajorNanos;
+  private long closableTimeSum;
 
   StepSchedule(LeaderContext context, SealProgress progress) {
     this.progress = progress;
@@ -57,7 +64,20 @@ final class StepSchedule {
     return producerCount == 0 || isReplacing()
         ? MAJOR_INTERVAL_NANOS
         : Math.clamp(
-            producerCount * MINOR_NANOS_PER_PRODUCER, MINOR_INTERVAL_NANOS, MAJOR_INTERVAL_NANOS);
+            producerCount * MINOR_NANOS_PER_PRODUCER + ALIGNMENT_NANOS, MINOR_INTERVAL_NANOS, MAJOR_INTERVAL_NANOS);
+  }
+
+  /** Returns whether minor steps can close more than at the last call, and may come early. */
+  boolean pollPromptAdvance() {
+    long timeSum = 0;
+    for (SourceProgress source : progress.getSources()) {
+      if (source.getSource().hasMinorSteps()) {
+        timeSum += source.getClosableRegion(loop.getWallClockMillis()).getMinTime();
+      }
+    }
+    boolean hasChanged = timeSum != closableTimeSum;
+    closableTimeSum = timeSum;
+    return hasChanged && getMinIntervalNanos() < MAJOR_INTERVAL_NANOS;
   }
 
   /** Returns null if no step is due. */

@@ -25,6 +25,9 @@ public final class ShardScheduler {
 
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
+  /** The output of a prompt stage waits for three slices: its sync, a vote and a pass. */
+  private static final long PROMPT_SLICE_NANOS = Duration.ofMillis(1).toNanos();
+
   /** The slice of a node that answers lookups, each of which waits for the rest of one. */
   private static final long SERVING_SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
@@ -172,6 +175,7 @@ public final class ShardScheduler {
 
   private long nextSequence;
   private long servingEndNanos = Long.MIN_VALUE;
+  private long promptEndNanos = Long.MIN_VALUE;
   private boolean isScheduled;
   private long totalBusyNanos;
 
@@ -195,14 +199,20 @@ public final class ShardScheduler {
     return nowNanos < servingEndNanos;
   }
 
+  private long getSliceNanos(long nowNanos) {
+    if (isServing(nowNanos)) {
+      return SERVING_SLICE_NANOS;
+    }
+    return nowNanos < promptEndNanos ? PROMPT_SLICE_NANOS : SLICE_NANOS;
+  }
+
   private void runSlice() {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
-    long sliceNanos = isServing(nowNanos) ? SERVING_SLICE_NANOS : SLICE_NANOS;
     for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
         quantumCount++) {
-      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > sliceNanos) {
+      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > getSliceNanos(startNanos)) {
         loop.schedule(YIELD_DELAY, this::runSlice);
         return;
       }
@@ -222,6 +232,9 @@ public final class ShardScheduler {
     long endNanos = loop.getMonotonicNanos();
     long quantumNanos = endNanos - startNanos;
     task.virtualNanos += quantumNanos / task.weight;
+    if (task.weight == PROMPT_WEIGHT && task.step != NO_STEP) {
+      promptEndNanos = endNanos + SERVING_PERIOD_NANOS;
+    }
     task.busyNanos += quantumNanos;
     totalBusyNanos += quantumNanos;
     if (isContended) {
