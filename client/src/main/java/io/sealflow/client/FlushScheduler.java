@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the producers of one event loop append together, so that they share messages. Periodic
- * batches leave when {@link ArrivalForecast} expects no further one. Other calls leave at once after
- * an idle period, and otherwise as {@link Linger} decides.
+ * batches leave when {@link ArrivalForecast} expects no further one. Other calls leave at once
+ * after an idle period, and otherwise as {@link Linger} decides.
  */
 final class FlushScheduler {
   /** After this time, encoding the batches that wait overlaps with the arrival of the others. */

@@ -2,9 +2,9 @@ package io.sealflow.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.logclient.writer.ArrivalForecast;
 import io.sealflow.client.Producer.Backpressure;
 import io.sealflow.client.ProducerException.Code;
+import io.sealflow.logclient.writer.ArrivalForecast;
 import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.env.EventLoop;

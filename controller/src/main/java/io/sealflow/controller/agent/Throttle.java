@@ -1,9 +1,9 @@
 package io.sealflow.controller.agent;
 
-import org.jspecify.annotations.Nullable;
 import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a task on request: at once when idle, and otherwise at most once in each interval. */
 public final class Throttle {

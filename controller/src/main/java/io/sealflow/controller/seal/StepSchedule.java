@@ -64,7 +64,9 @@ final class StepSchedule {
     return producerCount == 0 || isReplacing()
         ? MAJOR_INTERVAL_NANOS
         : Math.clamp(
-            producerCount * MINOR_NANOS_PER_PRODUCER + ALIGNMENT_NANOS, MINOR_INTERVAL_NANOS, MAJOR_INTERVAL_NANOS);
+            producerCount * MINOR_NANOS_PER_PRODUCER + ALIGNMENT_NANOS,
+            MINOR_INTERVAL_NANOS,
+            MAJOR_INTERVAL_NANOS);
   }
 
   /** Returns whether minor steps can close more than at the last call, and may come early. */

@@ -125,7 +125,8 @@ public final class TableSnapshot implements AutoCloseable {
     for (int index = 0; index < count; index++) {
       int slot = slots[index];
       pending[candidateCount] = slot;
-      candidateCount += slot >>> 6 < pendingBits.length ? (int) (pendingBits[slot >>> 6] >>> slot) & 1 : 0;
+      candidateCount +=
+          slot >>> 6 < pendingBits.length ? (int) (pendingBits[slot >>> 6] >>> slot) & 1 : 0;
     }
     int pendingCount = 0;
     for (int index = 0; index < candidateCount; index++) {

@@ -5,8 +5,9 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * The thread, clock and random source of a set of state machines. Only {@link #execute} and {@link #getMonotonicNanos} may be
- * called from another thread. An exception that escapes a task stops a node.
+ * The thread, clock and random source of a set of state machines. Only {@link #execute} and {@link
+ * #getMonotonicNanos} may be called from another thread. An exception that escapes a task stops a
+ * node.
  */
 public interface EventLoop extends Executor {
   /** A scheduled task. */

@@ -126,7 +126,7 @@ final class ChunkSender {
     }
     evaluatedRowCount += entries.getRowCount();
     if (usesBackground) {
-      evaluateInBackground(entries, views.getEvaluator(), selected, cached);
+      evaluateInBackground(entries, views.getEvaluator(), selected, cached, isLagging);
       return null;
     }
     return new RowDelivery(
@@ -200,13 +200,19 @@ final class ChunkSender {
       EntrySpan entries,
       SpanEvaluator evaluator,
       List<FeedView.Rows> views,
-      @Nullable CachedSpan known) {
+      @Nullable CachedSpan known,
+      boolean isBacklog) {
     CachedSpan cached = known != null ? known : cache.addSpan(entries.getSpan());
     cached.setPending(true);
     threadIndex = (threadIndex + 1) % BACKGROUND_THREAD_COUNT;
     CompletableFuture<SpanRows> rows =
         evaluator.evaluateAfter(
-            lastEvaluations.get(threadIndex), threadIndex, backgroundExecutor, entries, views);
+            lastEvaluations.get(threadIndex),
+            threadIndex,
+            backgroundExecutor,
+            entries,
+            views,
+            isBacklog);
     lastEvaluations.set(threadIndex, rows.whenComplete((_, _) -> onEvaluated.run()));
     backgroundSpans.add(new BackgroundSpan(entries, cached, views, rows));
   }

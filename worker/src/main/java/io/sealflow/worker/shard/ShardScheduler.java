@@ -212,7 +212,8 @@ public final class ShardScheduler {
     for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
         quantumCount++) {
-      if (quantumCount == MAX_QUANTA_PER_SLICE || nowNanos - startNanos > getSliceNanos(startNanos)) {
+      if (quantumCount == MAX_QUANTA_PER_SLICE
+          || nowNanos - startNanos > getSliceNanos(startNanos)) {
         loop.schedule(YIELD_DELAY, this::runSlice);
         return;
       }
