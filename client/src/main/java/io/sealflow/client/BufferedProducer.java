@@ -77,6 +77,11 @@ final class BufferedProducer implements Producer {
   }
 
   @Override
+  public boolean isResendDue() {
+    return session.isResendDue();
+  }
+
+  @Override
   public long getLastSavedSequence() {
     return session.getCommittedState().lastSequence();
   }

@@ -54,6 +54,12 @@ public interface Producer extends AutoCloseable {
   long getLastSavedSequence();
 
   /**
+   * Returns whether the cluster has been restored from its archive, and this name has saved nothing
+   * since. Events after {@link #getLastSavedSequence} may then have been acknowledged and lost.
+   */
+  boolean isResendDue();
+
+  /**
    * Returns whether an event is known to be saved under each number from {@code firstSequence} to
    * {@code lastSequence}: none is refused, unused, or too old to tell.
    */

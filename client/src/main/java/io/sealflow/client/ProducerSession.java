@@ -133,6 +133,11 @@ final class ProducerSession {
         sentSource, committedState, sequence, options.isInputImmutable());
   }
 
+  /** May be called from any thread. */
+  boolean isResendDue() {
+    return resend.isResendDue(committedState);
+  }
+
   /** Returns whether an acknowledgement would shrink the state. May be called from any thread. */
   boolean hasMergeableDigests() {
     return committedState.recentDigests().countMergeableEntries(assembler.getAcknowledgedSequence())

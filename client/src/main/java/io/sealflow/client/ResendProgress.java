@@ -16,7 +16,7 @@ final class ResendProgress {
   private final ProducerOptions options;
   private final SealMap initialMarks;
   private final long initialSequence;
-  private boolean isResending;
+  private volatile boolean isResending;
 
   /** The first request whose events are all later than the restore. */
   private @Nullable ProducerRequest firstNewRequest;
@@ -31,6 +31,11 @@ final class ResendProgress {
 
   boolean isResending() {
     return isResending;
+  }
+
+  /** Returns whether nothing has been resent up to {@code state}. May be called from any thread. */
+  boolean isResendDue(ProducerState state) {
+    return isResending && state.lastSequence() == initialSequence;
   }
 
   /** A time in the future is an outlier, which may be among the lost events. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +36,9 @@ class RestoreTest {
         Files.writeString(
             directory.resolve("pipeline.yaml"),
             CardEvents.createPipeline(1, "second")
-                .replace("sinks: [totals,", "sinks: [{stream: totals, key: [merchant_id]},"));
+                .replace("sources:", "sources:\n  notes: {fields: {id: int64}}")
+                .replace(
+                    "sinks: [totals,", "sinks: [notes, {stream: totals, key: [merchant_id]},"));
     try (S3Server server = new S3Server(directory.resolve("s3"))) {
       ClusterLayout layout = createLayout(server);
       try (LocalCluster cluster = LocalCluster.start(old, layout)) {
@@ -49,6 +53,7 @@ class RestoreTest {
         String earlyCursor = readCursor(old, "--limit=1", "--subscription=payouts");
         String reader = run(old, "credentials", "--role=consumer", "--name=reader").strip();
         run(old, "credentials", "revoke", reader);
+        assertThat(postNote(old, 0).status()).isEqualTo(200);
         assertThat(run(old, "cluster", "backup"))
             .contains("s3://" + S3Server.BUCKET + "/archive/restore-points/");
         assertThat(run(old, "cluster", "status")).contains("the latest restore point is");
@@ -60,6 +65,7 @@ class RestoreTest {
         Files.writeString(events, createRow(1, HOUR, 2), StandardOpenOption.APPEND);
         run(old, "produce", "events", events, "--seal-before", 2 * HOUR);
         String lateCursor = readCursor(old, "--limit=3");
+        assertThat(postNote(old, 1).status()).isEqualTo(200);
         assertThat(execute(old, "cluster", "backup").error())
             .contains("belongs to another cluster");
         cluster.getNodes().forEach(node -> cluster.kill(node.id()));
@@ -70,6 +76,11 @@ class RestoreTest {
         assertThat(run(restored, "consume", "totals", "--subscription=payouts"))
             .contains("\"total_cents\":20,", "\"total_cents\":3,")
             .hasLineCount(2);
+        assertThat(postNote(restored, 2).body())
+            .contains("PRODUCER_FENCED", "sequence number 1 on");
+        assertThat(postNote(restored, 1).status()).isEqualTo(200);
+        assertThat(postNote(restored, 5).status()).isEqualTo(200);
+        assertThat(run(restored, "consume", "notes")).hasLineCount(3);
         run(restored, "cluster", "backup");
       } finally {
         execute(restored, "cluster", "stop");
@@ -106,7 +117,7 @@ class RestoreTest {
             "256MiB",
             "java_options",
             CREDENTIAL_OPTIONS);
-    return new ClusterLayout(1, 3, 3, 0, settings, ClusterLayout.Sharing.PROCESSES, 0);
+    return new ClusterLayout(1, 3, 3, 1, settings, ClusterLayout.Sharing.PROCESSES, 0);
   }
 
   private static void copyConfiguration(Path source, Path target, ClusterLayout layout)
@@ -121,6 +132,18 @@ class RestoreTest {
             file, credentials.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
       }
     }
+  }
+
+  /** Sends one event under a name that is never opened, and so has no session token. */
+  private static GatewayClient.Reply postNote(Path directory, long sequence) throws Exception {
+    ClusterFile cluster = ClusterFile.read(directory);
+    NodeSpec gateway =
+        cluster.nodes().stream()
+            .filter(node -> node.roles().contains(NodeRole.GATEWAY))
+            .findFirst()
+            .orElseThrow();
+    return new GatewayClient(gateway, cluster.getCredentialFile("admin"))
+        .post("/v1/sources/notes/producers/0/events?first_sequence=" + sequence, "{\"id\":1}\n");
   }
 
   private static String createRow(long merchantId, long time, long cents) {

@@ -152,6 +152,7 @@ final class ProducerEndpoints {
         name,
         start,
         (producer, withdrawal) -> {
+          requireResend(producer, firstSequence);
           // The local metadata may have missed a replacement that the session knows.
           Source current = producer.getSource();
           boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
@@ -172,6 +173,20 @@ final class ProducerEndpoints {
                 outcome.sendResponse(request);
               });
         });
+  }
+
+  /** A name that was never opened has no token by which a restore could fence its client. */
+  private static void requireResend(Producer producer, long firstSequence) {
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    if (firstSequence > nextSequence
+        && producer.isResendDue()
+        && producer.getSessionToken().epoch() == 0) {
+      throw new HttpFailure(
+          409,
+          "PRODUCER_FENCED",
+          "the cluster has been restored from its archive; resend the events from the sequence number %d on, or open the producer with a PUT to skip them"
+              .formatted(nextSequence));
+    }
   }
 
   /** An unreadable body opens no session, unless an earlier definition may have saved it. */
