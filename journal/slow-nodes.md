@@ -78,3 +78,5 @@ The median ingest machine was 64% busy and the busiest 90%, of which its host wi
 - **Wrong guess: any node of each zone will do.** New logs go to the nodes with the fewest segments, so three neighbors in the cluster file tend to hold the same logs. That reading comes from the placement rule; the runs did not record each log's nodes.
   Such fixed triples make it rare that two slow machines share a log.
 - **Wrong guess: long rounds need a longer avoidance.** In the simulator, with the rounds of 180 shards and one node of each zone at 8 or 16 ms a task, single windows were up to 2.9 s late during the first 35 s. Scaling the avoidance with the round changed none of those, and was withdrawn.
+
+Questions 1 and 3 remain for 170 servers in a zone, with the open storm of 4,200 producers. That is the layout of the [earlier run on 1,000 machines](width.md#on-1000-machines), which is repeated once.
