@@ -79,4 +79,4 @@ The median ingest machine was 64% busy and the busiest 90%, of which its host wi
   Such fixed triples make it rare that two slow machines share a log.
 - **Wrong guess: long rounds need a longer avoidance.** In the simulator, with the rounds of 180 shards and one node of each zone at 8 or 16 ms a task, single windows were up to 2.9 s late during the first 35 s. Scaling the avoidance with the round changed none of those, and was withdrawn.
 
-Questions 1 and 3 remain for 170 servers in a zone, with the open storm of 4,200 producers. That is the layout of the [earlier run on 1,000 machines](width.md#on-1000-machines), which is repeated once.
+Questions 1 and 3 remain for 170 servers in a zone, with the open storm of 4,200 producers. That is the layout of the [earlier run on 1,000 machines](width.md#on-1000-machines), and has not been repeated.
