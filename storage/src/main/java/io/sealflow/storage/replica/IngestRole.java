@@ -1,6 +1,5 @@
 package io.sealflow.storage.replica;
 
-
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.archive.ArchiveMessages.ReplicaEnd;
 import io.sealflow.protocol.control.NodeLoad;
