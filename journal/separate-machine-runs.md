@@ -195,3 +195,25 @@ is the minute before the hour, which took 1.18 s and was the first close in each
 | Worker: resident memory, disk | 661, 9 | 672, 9 | 676, 9 | 680, 9 | 721, 9 |
 | Ingest: resident memory, disk | 285, 433 | 289, 433 | 291, 433 | 295, 433 | 304, 433 |
 | Controller: resident memory, disk | 168, 2 | 170, 2 | 174, 3 | 179, 4 | 183, 5 |
+
+## A billion cards
+
+**Question.** Does the state store keep its rate at ten times the cards that one machine holds, and while a lost machine is rebuilt? One run at `b5907eba`:
+
+    OPTIONS="--cluster cluster.yaml --workload history --cards 1000000000 --rate 2000000 --warm-up 60 --duration 690 --seed 304"
+    sealflow bench deploy $OPTIONS --shards 6
+    sealflow bench produce $OPTIONS --batch-interval 20ms --clients 2 --start-time $START --slice 0/1
+
+Nine servers had six cores, 24 GiB of memory and 24 GB of free disk each. Six would have needed 23 GB each at the measured 15 GB. Each ran an ingest node and two workers with `memory: 1536MiB`, and three also a controller.
+The cards were filled until about second 515. One server was destroyed at second 565, and its nodes started on an empty disk at 610.
+
+| | |
+|---|---|
+| Events | 1.47 billion, all verified; the rate was sustained |
+| State of one replica | 4.0 GiB in memory, 34 GiB on disk |
+| Server cores | 17.8. The cards' stage took 2.8 for one replica during the fill, and 1.2 afterwards |
+| Acknowledgements: p99, longest | 35 ms, 146 ms |
+| Seal to delivery of the cards: p50, p99, p99.9 | 173 ms, 553 ms, 2.15 s |
+| Longest lateness | 0.64 s during the fill, 2.3 s at its end, and 2.85 s while the lost replicas were copied |
+
+The lost replicas were first rebuilt on the other machines of their zone, and moved back from about second 700. One of those machines had no space for a further copy, refused it, and reported a full journal meanwhile. Its error blamed the largest sink, not the copy.
