@@ -47,8 +47,62 @@ In seed 20, an ingest node read the heartbeats of 17 ended leases up to 7 s late
 Requiring a second replica's contact was not enough: in seed 44 of the next 60, the leader's own links were slow, and all reports were up to 27 s late.
 The span of a lease's contacts is now measured on each replica's clock, and two must confirm it. Two replicas that both read their sockets a timeout late can still cause it.
 
-## Open
+## 150% of capacity for a minute
 
-- Seed 44 of `simulate --slow-nodes` still exceeds the 60 s for its producers' outcomes. It has the smallest journals and 39 producers, so it may be [the scenario's capacity](bug-full-journal-many-producers.md); that was not traced after the fix.
-- 20M events/s was not sustained in any run. With the batches, the nine ingest nodes' loops were about 90% busy, and evaluated two thirds of the input. The change for slow syncs has not run at that rate.
-- The leader serves fewer than 1,000 short sessions a second on a busy machine. Each membership change still reads all retired names.
+Three ingest nodes and three workers, 24 producers, one verified run each on a busy machine. The capacity is the output rate during 7 s of a first overload, so it is only an estimate. Afterwards the load was half of it.
+
+| Bottleneck | Capacity | Output during the minute | Current after |
+|---|---|---|---|
+| Workers, an aggregate over 3 million keys | 5.6M/s | 106% | 77 s |
+| Workers, a `sequence` over 300,000 keys | 4.2M/s | 106% | 17 s |
+| Ingest nodes, a filter with eight `power` calls | 1.6M/s | 124% | 18 s |
+
+No run had an election, and acknowledgements took at most 104 ms. Overload of CPU alone therefore causes no collapse, and nothing was changed for it.
+
+## The leader's cost of a session
+
+With 1,000 short sessions a second, the leader keeps about 16,000 logs: ten seconds of finished members, and those that the membership history still names. Its profile stayed flat, but a third of it grew with that number or with the retired names.
+Single runs on 32 cores that other jobs shared:
+
+| Build | Load average | Served | Outputs late |
+|---|---|---|---|
+| Before | 48 | About 500/s | 6.3 s |
+| Before, with the optimizing compiler in the controllers (not kept) | 45 | All, with the leader 85 to 96% busy | 1.3 s |
+| An index of the retired names, and no reports of closed logs whose producers have ended | 72 | About 600/s | 7.3 s |
+| And no search for moves of settled segments, and the ranking below | 42 | All, with the leader 67 to 88% busy | 0.7 s |
+
+The load differs too much to credit each change from those rates. In the profiles, reports fell from 14% to about 9%, the scan of retired names from 9% (with the optimizing compiler) to under 1%, and the search for moves from 4.5% to 1.9%.
+
+- **The optimizing compiler** was the largest single gain, but it costs every quiet cluster [0.1 to 0.2 cores](controller-cpu.md), and the JVM cannot enable it later.
+- **Selecting replicas** compared all ingest nodes three times for each opened log. It now compares the unavailable ones and the first suitable one of each zone. The choice is the same; the gain on a wide cluster is not measured by itself.
+- **5,000 producers** then opened in 4 s with outputs 1.6 s late, unconfined at a load average of 67. Before, on six cores of a machine at a load average near 100, outputs were 15 s late and 331 producers failed, the first by expiry; their client was 8 s behind its own schedule.
+- Not tried: ending a closed writer's log with one commit instead of a recovery, which is about a fifth of a session's cost, and a larger young generation for the leader, whose collections take 11%.
+
+## 14M and 20M events/s, after those changes
+
+At `be3c5949`, on an idle machine with 32 cores, three runs at each rate were cut off after 85 s. None was sustained, not even at 14M. The nodes of a zone shared a process.
+
+| Observation | Figures |
+|---|---|
+| The ingest loops were saturated before the disk slowed | 92 to 99% busy, with syncs of 10 to 30 ms in five runs |
+| Their processes were paused for collections | 19 to 55% of the time. One node alone in its process, at 5M events/s, is paused for 4 to 6% |
+| The disk slowed after the first 10 to 20 GB | From 700 to 1,100 MB/s to about 400, with syncs of a second or more. 20M events/s need 1,050 MB/s |
+| Later, the journals were full, and in three runs nothing moved for 10 s or more | Syncs took up to 20 s, and the controllers, on the same disk, had no leader |
+
+Each log keeps about 20 KB of digests, which it replaces many times a second, so every young collection copies them: 10 to 15 ms for 400 logs.
+A serial collector stops all nodes of a process for the survivors of all. Processes of several nodes now use the parallel collector.
+
+## Faults in a row, and a cold start
+
+`bench --workload pivara --duration 120 --faults --seed 119249658` was 18 s late in release 0.3.0. Now one verified run at a load average of 15 to 30 was at most 0.73 s late, and its holds 1.8 s.
+It had six faults, among them a paused and a killed zone with the leader. The next fault waits for three current replicas, so the schedule differs between builds, and no single change can be credited.
+At 700,000 events/s on a saturated machine, whose workers were behind before the first fault, the paused zone made outputs 7 s late.
+
+After a power loss of 20 s at 2M events/s, at a load average of 56, outputs were still 20 s late 65 s after the restart. Two phases followed each other:
+
+| Seconds after the restart | Limit | Evidence |
+|---|---|---|
+| 8 to 30 | Cold code | The compilers took 59% of a worker's CPU time and 32% of an ingest node's. The ingest loops were 90% busy and evaluated twice the input rate, against nearly five times after a zone's return. The workers waited for them |
+| From 30 | The workers' capacity | Their loops were 97 to 99% busy. They are 50 to 60% busy in the steady state on a quiet machine, so a backlog of 45 s takes at least as long again |
+
+The backlog is the outage, 8 s for the start, and the age of the checkpoints. Being current within 45 s would therefore need a replay that is much cheaper for each row than the steady state. Nothing was changed for it.
