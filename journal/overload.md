@@ -75,7 +75,7 @@ The load differs too much to credit each change from those rates. In the profile
 
 - **The optimizing compiler** was the largest single gain, but it costs every quiet cluster [0.1 to 0.2 cores](controller-cpu.md), and the JVM cannot enable it later.
 - **Selecting replicas** compared all ingest nodes three times for each opened log. It now compares the unavailable ones and the first suitable one of each zone. The choice is the same; the gain on a wide cluster is not measured by itself.
-- **5,000 producers** then opened in 4 s with outputs 1.6 s late, unconfined at a load average of 67. Before, on six cores of a machine at a load average near 100, outputs were 15 s late and 331 producers failed, the first by expiry; their client was 8 s behind its own schedule.
+- **5,000 producers** then opened in 4 s with outputs 1.6 s late, unconfined at a load average of 67. Before, on six cores of a machine at a load average of about 75, outputs were 15 s late and 331 producers failed, the first by expiry; their client was 8 s behind its own schedule.
 - Not tried: ending a closed writer's log with one commit instead of a recovery, which is about a fifth of a session's cost, and a larger young generation for the leader, whose collections take 11%.
 
 ## 14M and 20M events/s, after those changes
