@@ -18,7 +18,7 @@ final class StateFlush {
   private static final long MAX_DIRTY_BYTES = 32 << 20;
 
   /** Above this rate, a thread can neither write the changed keys nor read them back in time. */
-  private static final long MAX_LOOKUPS_PER_SECOND = 400_000;
+  private static final long MAX_LOOKUPS_PER_SECOND = 300_000;
 
   /** Covers a seal step, at which a stage may apply all its rows. */
   private static final Duration MEASUREMENT_PERIOD = Duration.ofSeconds(1);
@@ -70,7 +70,7 @@ final class StateFlush {
     isComplete |= checkpointer.isDiskFull() || nowNanos - startNanos > TIMEOUT_NANOS;
     switch (step) {
       case MEASURING -> advanceMeasurement(nowNanos - startNanos);
-      case WRITING -> advancePass();
+      case WRITING -> advancePass(nowNanos - startNanos);
       case CHECKPOINTING -> {
         return advanceCheckpoint(nowNanos);
       }
@@ -87,13 +87,8 @@ final class StateFlush {
     if (engine.getDirtyBytes() <= MAX_DIRTY_BYTES && getStatistics().diskBytes() == 0) {
       beginCheckpoint();
     } else if (elapsedNanos >= MEASUREMENT_PERIOD.toNanos()) {
-      double lookupsPerSecond =
-          (double) (getStatistics().lookupCount() - startLookupCount) * 1e9 / (double) elapsedNanos;
-      if (lookupsPerSecond <= MAX_LOOKUPS_PER_SECOND) {
-        beginPass();
-      } else {
-        beginCheckpoint();
-      }
+      beginPass();
+      advancePass(elapsedNanos);
     }
   }
 
@@ -109,7 +104,14 @@ final class StateFlush {
     engine.setHandoverPending(true);
   }
 
-  private void advancePass() {
+  /** The rate is checked throughout, because the close of a window can hide it for seconds. */
+  private void advancePass(long elapsedNanos) {
+    double lookupsPerSecond = (double) (getStatistics().lookupCount() - startLookupCount) * 1e9 / (double) elapsedNanos;
+    if (lookupsPerSecond > MAX_LOOKUPS_PER_SECOND) {
+      engine.setHandoverPending(false);
+      beginCheckpoint();
+      return;
+    }
     if (engine.isFlushing()) {
       return;
     }
