@@ -74,7 +74,7 @@ with other jobs, which left 0 to 5 cores idle, so they show causes and not the p
 
 A table with a custom codec stays on the event loop, because components may assume one thread. So does a replica that no quorum needs.
 
-Not built: handing an unchanged stage's tables over in memory, which does nothing for the harder case of another shard count; and restoring a base checkpoint before the barrier,
+Not built then: [handing tables over in memory](#handing-tables-over-in-memory), which does nothing for another shard count; and restoring a base checkpoint before the barrier,
 which needs twice the memory, and deltas with deletions.
 
 Wrong guess: seeding the checkpoint schedule with a third of the restore's duration, to keep checkpoints out of the catch-up. Parallel restores inflated the estimate, the first checkpoints came after
@@ -82,11 +82,50 @@ Wrong guess: seeding the checkpoint schedule with a third of the restore's durat
 
 ## What remains
 
-The final runs are in `docs/replacement.md`. Acknowledgements still stall for 53 to 154 ms in eight of nine switches. Those runs had no probes. In the last run with probes, the stalls over 50 ms coincided
+In three runs at commit `2ef7b7c3`, sealed windows were 2.8 to 5.0 s late and holds 3.8 to 6.2 s. Acknowledgements still stalled for 53 to 154 ms in eight of nine switches. Those runs had no probes. In the last run with probes, the stalls over 50 ms coincided
 with long iterations of the benchmark's own producer thread, and no ingest node had an iteration over 37 ms. That suggests a lack of processors: for a few seconds, nine workers run their loops, restores and
 compilers on the producers' machine. It is not proven, and a run with the producers on another machine would decide it. The stalls 10 to 15 s after the last switch were not examined.
 
 `simulate --replace` passed the seeds 9001 to 9090, and after the last change 410001 to 410300, with 7,533 faults.
+
+## Handing tables over in memory
+
+The restore of the cards' 6.5 million keys was the largest part of a switch, although the change did not touch them.
+
+| Option | Result |
+|---|---|
+| Flush to runs first, and let the successor open them | Tried for a resharding: 42 s of flush, and then 9 s late, because most rows missed the cache |
+| Restore the lanes on several threads | Not built. It gains nothing on a machine without idle cores |
+| Keep unchanged stages running across versions | Not built. Every stage, feed and log id belongs to one version |
+| **The successor on the same node takes the table's pages** | Chosen. The checkpoint is still written and verified, so recovery does not change |
+
+A table is taken only if its slots have the same layout, codecs and keys, and no slot has been accessed since the snapshot began. The last condition is a flag in the table, and
+not an argument about the frontier, because a fold may apply its collected rows without new input. Runs are linked from a new manifest, since a checkpoint ends by writing cold partitions.
+The full collection at the activation is skipped, because most of the heap is then live. `LocalPipeline` gives one replica the tables and restores the others, so every test of a replacement compares both ways.
+
+Seconds from the pause, for the first switch of `bench --replace`; each row is one verified run:
+
+| Events/s for each shard | Machine | Drained | Activated | Cards' stage runs | Latest sealed window |
+|---|---|---|---|---|---|
+| 670,000; before | Shared, load 50 or more | 0.7 | 1.6 | | 5.4 |
+| 450,000 | Shared, load 50 | 0.6 | 1.4 | 2.2 | 2.4 |
+| 450,000 | Shared, load 22 | 0.6 | 1.1 | 1.6 | 1.4 |
+| 670,000, three shards | Idle | 0.8 | 2.1 | | 6.4; not sustained |
+| 670,000, three shards | Idle | 0.9 | 1.8 | | 4.1 |
+| 670,000 | Shared, load 40 | 0.6 | 1.6 | 3.3 | 3.4 |
+
+The cards' stage now restores in 0.4 to 0.6 s, instead of the 1.8 to 2.3 s of work above. **The target of 2 s is still missed at the full rate**, where the figures are no better than the 3.3 to 3.9 s of commit `2ef7b7c3`.
+Stack samples of a worker's event loop, at 450,000 events/s, show where the rest goes:
+
+| Work | Seconds |
+|---|---|
+| The last step of the old version | 0.25 |
+| The final checkpoints | 0.5 |
+| Creating 35 engines and their directories, and restoring the waiting rows | 0.5 |
+| The first checkpoints of the new version, in the following second | 0.15 |
+
+All of it runs on the one thread that the input needs too. At the full rate that thread then took 3 to 5 s to catch up, and the heaviest stages fell further behind at first, because stages share it equally.
+What remains to try: creating the engines during the phase COMPILING, encoding a paused shard's tables on another thread, and giving the thread to the stage with the oldest step.
 
 ## A version that cannot restore
 

@@ -33,15 +33,24 @@ With that change, at commit `8f0f176f`, each case ran once on a 32-core AMD EPYC
 | Workers doubled under overload, with a backlog of 17 s | The command took 9 s, and throughput rose from about 140,000 to 278,000 events/s. Verified |
 | `bench --workload pivara --replace --workers 9` at 2M events/s | No figures: its timeout of 170 s ended the verification. The switches began 38 s and 59 s apart, not 22 s, so they were slow. The virtual CPUs waited 920 s for the host, and the cause is not known |
 
-## Tried for ingest nodes, and not kept
+## Shortening the pause
 
-Added ingest nodes take over open segments, but the backlog is in closed segments, which only their three replicas can evaluate. The trial
-added a log's new nodes to the replicas of its closed segments, and then removed the overloaded ones. It ran in the simulation, with 3 nodes
-growing to 12 under three times their capacity. Neither trigger reached 80% of linear throughput:
+The benchmark above had not hung. Its resharding waited 42 s for the flush of the cards' stage, so the switches and the verification came late.
 
-| Trigger | Result |
-|---|---|
-| All replicas report that they delay their readers | It never fired, although the three nodes were saturated. The added nodes evaluated nothing |
-| All replicas have a load above 0.8 | A node that takes over a backlog is saturated at once, so the same segments moved again and again |
+| Finding | Change | Effect |
+|---|---|---|
+| A child that inherited 19 runs paused for a whole compaction, although it wrote none | A store pauses its owner only if that has written during the merge. A flush yields from 14 runs on | With the next row, 50 million keys were 2.5 s late instead of 11.9 s. Not measured separately |
+| Each checkpoint and each pass of a flush read the pages of all 50 million clean slots | They search the flags | |
+| At 670,000 rows/s a flush never gets ahead, and the children then miss their caches | No flush above 300,000 lookups/s: the changed state stays in the checkpoint | The command takes 12 s instead of 43 to 49 s. Windows were 2.1 and 1.4 s late in two switches, with one shard on a shared machine |
+| Wrong guess: the rate of the first second decides. The close of a minute hid it, and the flush again ran for 45 s | The mean rate is checked throughout | |
+| On busy workers the final checkpoint of 50 MB took 1.3 s, in the background class | A paused shard writes it with the weight of a restore | 0.3 s in the next run, under another load |
 
-A further attempt should divide the backlog's bytes among the nodes once, and not follow their momentary load.
+Results at commit `b5907eba`, one run each:
+
+| Case | Machine | Result |
+|---|---|---|
+| 50 million keys at 200,000 events/s, one shard to two | 12 idle cores | Flush 53 s, copy 9 s. From the pause, 0.6 s to the activation, and 1.9 s until two replicas of both children ran. Output was 2.8 s late, against 0.7 s before; another stage 0.2 s. Verified |
+| A backlog of 60 s, workers doubled | Shared, load 13 to 52 | The command took 8 s. The parents finished their step for 1.0 s, and the children ran 0.4 s later. Throughput rose from 144,000 to 278,000 events/s. Another stage was 1.1 s late, against 1.3 s before. Verified |
+| The same at five times the capacity, with a second stage resharded too | Shared | The running step took 3.1 s, and the rest 0.6 s. The second stage was 2.6 s late: its checkpoint took 1.3 s on the saturated workers. The timeout of the run ended the verification at 93% |
+
+In the first case, 1.0 s of the pause is the wait of the new workers for their last download. Children that follow the input before the barrier would remove that and the cold start, and were not built.

@@ -106,7 +106,8 @@ final class StateFlush {
 
   /** The rate is checked throughout, because the close of a window can hide it for seconds. */
   private void advancePass(long elapsedNanos) {
-    double lookupsPerSecond = (double) (getStatistics().lookupCount() - startLookupCount) * 1e9 / (double) elapsedNanos;
+    double lookupsPerSecond =
+        (double) (getStatistics().lookupCount() - startLookupCount) * 1e9 / (double) elapsedNanos;
     if (lookupsPerSecond > MAX_LOOKUPS_PER_SECOND) {
       engine.setHandoverPending(false);
       beginCheckpoint();
