@@ -181,7 +181,8 @@ class LagProblemTest {
         null,
         null,
         List.of(RecordEnd.ofUnknownPrefix(second)),
-        false);
+        false,
+        0);
   }
 
   private void commitSubscription(long offset) {

@@ -360,7 +360,8 @@ final class SimulatedControlPlane {
         status.alarm(),
         status.cuts(),
         status.recordEnds(),
-        status.isDelayingOutput());
+        status.isDelayingOutput(),
+        status.checkpointBytes());
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

@@ -107,6 +107,39 @@ class TruncationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyALargeCheckpointOfACrashedReplicaStaysUsableForAMinute(boolean isLarge) {
+    start(1, Sink.UNTIL_CONSUMED);
+    cluster.shardScript =
+        (nodeId, placement) ->
+            new ShardStatus(
+                placement.stage(),
+                placement.shard(),
+                List.of(),
+                0,
+                List.of(),
+                null,
+                false,
+                createCheckpoint(nodeId),
+                0,
+                0,
+                null,
+                null,
+                null,
+                List.of(),
+                false,
+                isLarge ? 1 << 30 : 1 << 20);
+    WORKER_IDS.forEach(nodeId -> checkpoints.put(nodeId, new long[] {1, 1, 1}));
+    cluster.runForSeconds(20);
+    cluster.simulation.getNode(8).crash();
+    List.of(6, 7).forEach(nodeId -> checkpoints.put(nodeId, new long[] {5, 5, 5}));
+    cluster.runForSeconds(45);
+    assertThat(getTruncation(0)).isEqualTo(isLarge ? 1 : 5);
+    cluster.runForSeconds(20);
+    assertThat(getTruncation(0)).isEqualTo(5);
+  }
+
   @Test
   void oneCheckpointAllowsNoTruncation() {
     start(1, Sink.UNTIL_CONSUMED);

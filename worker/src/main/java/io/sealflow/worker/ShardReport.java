@@ -157,6 +157,7 @@ final class ShardReport {
     for (LogId log : context.getOutputLogs()) {
       outputs.add(new LogPosition(log, offsets[outputs.size()]));
     }
+    Manifest manifest = store.getManifest();
     return new ShardStatus(
         context.id().stage(),
         context.id().shard(),
@@ -178,7 +179,8 @@ final class ShardReport {
                 .map(OutputPosition::getRecordEndOrDefault)
                 .toList()
             : List.of(),
-        isDelayingOutput && state instanceof Running);
+        isDelayingOutput && state instanceof Running,
+        manifest == null ? 0 : manifest.getSizeBytes());
   }
 
   Stream<ComponentState> getComponentStates(boolean includesKeys) {

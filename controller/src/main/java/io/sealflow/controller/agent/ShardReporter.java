@@ -71,6 +71,7 @@ final class ShardReporter {
         status.alarm(),
         hasProgress ? status.cuts() : null,
         hasProgress ? status.recordEnds() : List.of(),
-        status.isDelayingOutput());
+        status.isDelayingOutput(),
+        status.checkpointBytes());
   }
 }

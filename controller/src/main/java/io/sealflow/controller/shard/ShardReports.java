@@ -184,6 +184,20 @@ public final class ShardReports {
   }
 
   /**
+   * Returns the last statuses of the replicas that are down or have not reported since a restart.
+   */
+  List<Report> getAbsentReports(ShardPlacement placement) {
+    List<Report> current = getReports(placement);
+    return placement.nodes().stream()
+        .filter(nodeId -> current.stream().noneMatch(report -> report.nodeId() == nodeId))
+        .flatMap(
+            nodeId ->
+                Stream.ofNullable(
+                    reports.get(new ReplicaId(placement.stage(), placement.shard(), nodeId))))
+        .toList();
+  }
+
+  /**
    * Returns whether a rebuild has advanced after {@code sinceNanos} on a node that is now
    * unreachable. A node misses heartbeats while it loads a large state.
    */

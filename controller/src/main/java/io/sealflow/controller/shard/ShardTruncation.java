@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * How far one shard lets its input be truncated. Two whole checkpoints always stay usable. The
  * third replica's stays usable too while it is close to them, or while that replica is being
- * rebuilt.
+ * rebuilt, or if it is large and its node may be restarting.
  */
 final class ShardTruncation {
   /** A replica whose checkpoint and rebuild stand still for this long holds nothing back. */
@@ -21,6 +21,9 @@ final class ShardTruncation {
 
   /** A slow replica is passed once it is between one and two of these behind its peers. */
   private static final Duration LAG_PERIOD = Duration.ofSeconds(30);
+
+  /** A smaller checkpoint is copied from a peer in a few seconds. */
+  private static final long MIN_AWAITED_CHECKPOINT_BYTES = 256 << 20;
 
   private final LeaderContext context;
   private final ShardReports reports;
@@ -52,7 +55,7 @@ final class ShardTruncation {
     List<long[]> checkpoints = new ArrayList<>();
     long[] noLimit = new long[truncation.length];
     Arrays.fill(noLimit, Long.MAX_VALUE);
-    long[] limit = noLimit;
+    long[] limit = limitByAbsentReplicas(placement, inputs, truncation, staleNanos);
     for (ShardReports.Report report : reports.getReports(placement)) {
       ShardStatus status = report.status();
       long[] checkpoint = inputs.getCheckpointVector(status.checkpoint());
@@ -74,6 +77,22 @@ final class ShardTruncation {
       recentVector = selectMostAdvancedPair(checkpoints, noLimit, truncation);
     }
     return selectMostAdvancedPair(checkpoints, limit, truncation);
+  }
+
+  /** Replicas have different files, so one that restarts too late copies all of its state. */
+  private long[] limitByAbsentReplicas(
+      ShardPlacement placement, ShardInputs inputs, long[] truncation, long staleNanos) {
+    long[] limit = new long[truncation.length];
+    Arrays.fill(limit, Long.MAX_VALUE);
+    for (ShardReports.Report report : reports.getAbsentReports(placement)) {
+      if (report.status().checkpointBytes() >= MIN_AWAITED_CHECKPOINT_BYTES
+          && report.receivedNanos() > staleNanos) {
+        long[] checkpoint = inputs.getCheckpointVector(report.status().checkpoint());
+        limit =
+            ShardInputs.isUsable(checkpoint, truncation) ? getMinimum(limit, checkpoint) : limit;
+      }
+    }
+    return limit;
   }
 
   /**

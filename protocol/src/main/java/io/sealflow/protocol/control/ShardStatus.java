@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordEnds for each of {@code outputs}, that of a prefix which includes the committed
  *     entries; empty if unknown
  * @param isDelayingOutput whether a quorum needs it, and it keeps falling behind a current peer
+ * @param checkpointBytes the size of all files of {@code checkpoint}
  */
 public record ShardStatus(
     int stage,
@@ -47,7 +48,8 @@ public record ShardStatus(
     @Nullable String alarm,
     @Nullable LogDependency cuts,
     List<RecordEnd> recordEnds,
-    boolean isDelayingOutput) {
+    boolean isDelayingOutput,
+    long checkpointBytes) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -77,7 +79,8 @@ public record ShardStatus(
         alarm,
         null,
         List.of(),
-        false);
+        false,
+        0);
   }
 
   /**
