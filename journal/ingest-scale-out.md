@@ -33,10 +33,12 @@ All runs go from 3 to 12 nodes, so linear is four times the throughput. Each is 
 In the last run, the nodes' counters of evaluated rows reached 84% of linear after 17 s, and 98% after 23 s. So the work is divided in time, but
 **the output misses the target** of 80% within 20 s in four of the five runs on real processes.
 
-Two causes are known:
+There are three causes, whose shares were not measured:
 
 - A new JVM evaluates at 70% of the speed for its first 10 s. Under `SIGSTOP` its compiler is stopped too, which stretches that to 40 s.
 - One node of each zone missed the first division, and waited 10 s for the second. Each step needs all four nodes of a zone.
+- Readers leave slow servers for other zones, also under general overload. A trace of each reader's servers and offsets, in a sixth run, showed the added nodes at the right offsets.
+  But one worker read 17 logs from the old node of another zone, which then advanced at a fifth of the others' speed and held back every step. The two feeds of one worker also
+  chose different servers for the same logs, which are then evaluated twice. That run delivered 1.2M to 1.4M events/s from its 6th second on, with nodes that evaluate 380,000. It was not verified.
 
-They do not explain why the output of the last run stayed low for another 15 s while all twelve nodes evaluated at full speed. The totals suggest rows that
-were read ahead rather than evaluated twice: 58M evaluated in one zone against 44M delivered, with ranges of eight steps, or 10M events. A trace of each stream's offset would decide that.
+My first guess had been rows that are read ahead. Not tried: making a node refuse other zones' readers while its own zone has a backlog, and moving all feeds of a worker together.
