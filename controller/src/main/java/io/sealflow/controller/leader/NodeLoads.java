@@ -74,7 +74,12 @@ public final class NodeLoads {
     Deque<Sample> nodeSamples = samples.get(nodeId);
     return nodeSamples != null
         && nodeSamples.getLast().load().ingest().isDelayingReaders()
-        && getMedian(nodeId, window, load -> load.ingest().isDelayingReaders() ? 1 : 0) > 0;
+        && hasDelayedReaders(nodeId, window);
+  }
+
+  /** As {@link #isDelayingReaders}, whatever the latest report says. */
+  public boolean hasDelayedReaders(int nodeId, Duration window) {
+    return getMedian(nodeId, window, load -> load.ingest().isDelayingReaders() ? 1 : 0) > 0;
   }
 
   /** Returns the traffic of the node's logs in its latest report. */

@@ -229,6 +229,12 @@ final class LogBalancer {
     if (selector.getOpenSegmentCount(source) - selector.getOpenSegmentCount(target) < 2) {
       return;
     }
+    // The log would leave its backlog behind. The redistributor moves both once the target is
+    // ready.
+    if (context.getLoads().hasDelayedReaders(source.spec().id(), ReplicaSelector.LOAD_WINDOW)
+        && !context.getOutages().isUpFor(target.spec().id(), MIN_TARGET_UPTIME)) {
+      return;
+    }
     for (LogId log : controllers.keySet()) {
       if (planMove(log, source, target)) {
         return;

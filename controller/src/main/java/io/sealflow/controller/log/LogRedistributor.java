@@ -71,7 +71,7 @@ final class LogRedistributor {
         continue;
       }
       boolean isOverloaded =
-          loads.isDelayingReaders(share.node.spec().id(), ReplicaSelector.LOAD_WINDOW);
+          loads.hasDelayedReaders(share.node.spec().id(), ReplicaSelector.LOAD_WINDOW);
       if (isOverloaded && share.byteCount > meanBytes) {
         sources.add(share);
       } else if (!isOverloaded

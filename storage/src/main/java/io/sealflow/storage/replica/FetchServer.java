@@ -20,11 +20,14 @@ import java.util.function.BooleanSupplier;
  * Answers the fetches of peers, one in each iteration of the event loop. While a peer catches up,
  * every acknowledgement needs this node, so appends must not wait behind a burst of fetches. No
  * quorum waits for the entries of a closed segment, so a busy node serves few fetches of them, and
- * refuses the others, unless the peer takes over its backlog.
+ * refuses the others, unless the peer takes over its backlog. Such fetches also share an iteration.
  */
 final class FetchServer {
   /** Ends a reply early when its entries are small, or must be read from the disk. */
   private static final long MAX_READ_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** An overloaded node has long iterations, and copying an entry is cheaper than evaluating it. */
+  private static final long MAX_TAKEOVER_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final Duration LOAD_PERIOD = Duration.ofMillis(100);
   private static final double MAX_BUSY_SHARE = 0.7;
@@ -71,12 +74,19 @@ final class FetchServer {
   }
 
   private void serveNextFetch() {
-    Map.Entry<Peer, FetchEntries> fetch = waitingFetches.removeFirst();
+    long endNanos = loop.getMonotonicNanos() + MAX_TAKEOVER_NANOS;
+    do {
+      Map.Entry<Peer, FetchEntries> fetch = waitingFetches.removeFirst();
+      serveFetch(fetch.getKey(), fetch.getValue());
+    } while (!waitingFetches.isEmpty()
+        && isTakeover(waitingFetches.getFirst().getKey(), waitingFetches.getFirst().getValue())
+        && loop.getMonotonicNanos() < endNanos);
     if (!waitingFetches.isEmpty()) {
       loop.schedule(Duration.ZERO, serveTask);
     }
-    Peer peer = fetch.getKey();
-    FetchEntries request = fetch.getValue();
+  }
+
+  private void serveFetch(Peer peer, FetchEntries request) {
     LogReplica replica = replicas.get(request.log());
     readStartNanos = loop.getMonotonicNanos();
     FetchedEntries reply =
@@ -94,8 +104,14 @@ final class FetchServer {
 
   private boolean admitFetch(Peer peer, LogReplica replica, FetchEntries request) {
     return request.fromOffset() >= replica.getRecord().baseOffset()
-        || replica.getRecord().isTakingOver(peer.getNodeId(), request.fromOffset())
+        || isTakeover(peer, request)
         || remainingRepairFetchCount-- > 0;
+  }
+
+  private boolean isTakeover(Peer peer, FetchEntries request) {
+    LogReplica replica = replicas.get(request.log());
+    return replica != null
+        && replica.getRecord().isTakingOver(peer.getNodeId(), request.fromOffset());
   }
 
   private boolean hasReadTime() {
