@@ -51,9 +51,8 @@ A restart read the stored version of each partition in the snapshot, only to lea
 
 The miss is the workload's first phase, in which every event has a new card. Its two components have a table each, so a worker stores 1.3 million new keys a second, and one event loop manages about one million.
 In a profile of that phase on a loaded machine, the loop had 52% of a worker's samples, of which 19 points were filter tests and 7 eviction. Merges had 29%, and sorting and writing 9%.
-One table for built-ins with the same key and order, as custom components have, should halve all of that; it is not built.
-
-`sustained` and the output latency of `bench` cover only the merchants' sinks, so they do not show such a backlog.
+One table for built-ins with the same key and order, as custom components have, [halved that](state-targets.md).
+At that time, `bench` timed only the merchants' sinks, so the latencies above omit the cards' stage.
 
 ## What failed
 

@@ -1,0 +1,39 @@
+# A hundred million cards in small heaps
+
+## Problem
+
+`history` gives each of 100 million cards a profile and a limit. At 2M events/s it did not keep up in heaps of 384 MiB, and `bench` hid that, because it timed only the merchants' sinks.
+It now reports the cards' sinks separately: they can have under 1% of the records, so one percentile for all sinks would still hide them.
+
+## One table for built-ins with equal key
+
+A miss costs about 3 µs, and its profile is flat. Of a worker's samples, reading had 32% (blocks 13, filters 8, indexes 7), merges 9, eviction 8 and writing 3, and no method had more than 9%, which were cache and TLB misses on mapped pages.
+So no local change would halve it. But both components paid it for the same card.
+
+Both runs are on an idle machine of 32 cores, with a profiler, once each, and verified:
+
+    bin/sealflow bench --workload history --cards 100000000 --workers 9 --setting memory=300MiB --warm-up 115 --duration 30
+
+| | A table each | One table |
+|---|---|---|
+| Sustained | No: the cards were 71 s late | Yes, with a p99 of 0.92 s while the last of the first phase's backlog drained |
+| Server cores | 14.4 | 7.8 |
+| State of a replica, if all is in the heap | Over 7.7 GiB | 5.5 GiB |
+| The same on disk | 4.3 GiB before all cards had arrived | 3.8 GiB |
+
+The cost is in replacements, because a table whose fields change is rewritten during the switch.
+
+| Option | Assessment |
+|---|---|
+| Share whenever key and sort are equal, as custom components do | Adding a rule, or editing a threshold's constant, would rewrite every card. An edit gives records versions, which ends a shared sort and then started a speculation |
+| A format number in each stored value, converted when it is read | No replacement would rewrite anything. Not built: conversions must compose across several replacements and merges of shards |
+| Share by feed and key, among components that were deployed together | Chosen. An addition and an edited condition link the files. A removal, a reset or a changed field still rewrites the whole table |
+
+Three shards have too little headroom for the first phase, in which every event has a new card. On a loaded machine, its backlog was still 12 s after 125 s. Five shards had none.
+
+## A killed worker copied all of its state
+
+With 10 million cards, both kills of a run ended in a download, although the worker was back after 3 s. A replica that is down held no truncation back, its peers had checkpointed meanwhile, and replicas share no files.
+A checkpoint of 256 MiB or more now holds truncation for 60 s. Holding it for every shard was rejected, because a small checkpoint is copied faster than its input is replayed, and a full journal would wait for no gain.
+
+Afterwards, with 100 million cards on 15 workers of 256 MiB, two killed workers reopened the cards' files. They had three replicas again after 10.9 and 14.2 s, on a machine with a load average of 30 to 40.
