@@ -37,6 +37,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Acknowledgement stalls when an ingest node is killed](acknowledgement-stalls.md)
 - [Restarts while another node is gone](absent-replicas.md)
 - [Messages and their authentication](transport.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Controllers and seals
 

@@ -24,3 +24,7 @@ A shard's delay is that of its second fastest live replica. One slow replica is 
 A counting sketch would touch every row. Behind partial aggregation the samples are partial rows, which is what the worker pays for.
 
 **An idle source** blocked a join without an alarm, because none of its producers was behind another. The rule compares the *advance* of two sources of one stage, since a constant distance between them is normal.
+
+**Real processes** showed two faults that the scripted simulation had not. With two workers throttled to 8%, the problem blamed the component and advised more shards, because a throttled
+replica is busy all the time; it now compares with a peer that keeps up. A key with 30% of the rows appeared as three keys with 4%, one for each window of a second; samples now omit time fields.
+An overload of about 4% stayed `healthy` for the 70 s that it was watched, at 3 s of lateness, which is the cost of a threshold.
