@@ -38,4 +38,5 @@ A machine that shuts down or a deleted pod refuses nothing, and there the timeou
 
 ## Results
 
-MEASUREMENTS
+Nine processes were restarted in turn at 450,000 events/s, with 25 million keys and a costly component, each once the previous one was `live`. In one run on a shared machine,
+outputs were at most 0.7 s late, against 0.5 s before; release 0.3.0 had 7.2 s. The longest acknowledgement took 153 ms, while workers restarted and other jobs raised the load average to 50. Before any restart it was 85 ms.
