@@ -55,6 +55,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Placement and truncation during a recovery](placement.md)
 - [The format of cuts, and buffering for them](cuts.md)
 - [Replacing a running pipeline](replacement.md), and [resharding one stage](resharding.md)
+- [Adding ingest nodes under overload](ingest-scale-out.md)
 
 ## Feeds and recovery
 

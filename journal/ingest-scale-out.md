@@ -42,3 +42,15 @@ There are three causes, whose shares were not measured:
   chose different servers for the same logs, which are then evaluated twice. That run delivered 1.2M to 1.4M events/s from its 6th second on, with nodes that evaluate 380,000. It was not verified.
 
 My first guess had been rows that are read ahead. Not tried: making a node refuse other zones' readers while its own zone has a backlog, and moving all feeds of a worker together.
+
+## A test that passed by a narrow margin
+
+An unrelated change of the journal's group size made `CatchUpTest` fail, with 230,000 events/s where it requires 307,000. The log of the moves showed two faults:
+
+| Fault | Change | Effect in the simulation |
+|---|---|---|
+| While the added nodes were too new to be targets, the balancing of counts gave them three of twelve logs, without their backlog | It waits while the source delays its readers | An even division, but one mode still at 276,000 |
+| A saturated node served one fetch in each of its long iterations, so the added nodes ran at half speed for 10 s | Fetches of a takeover share an iteration, for up to 4 ms | All nodes at full speed after 8 s, with either group size |
+
+One run on real processes followed, with one core for each node and a load of 70 to 110 on the machine. Evaluation was linear after about 25 s, but output stayed between 0 and 1.4M events/s, with a mean of 520,000 against 400,000 before.
+It was verified. The cause of its last 10 s without output was not traced.
