@@ -106,3 +106,16 @@ After a power loss of 20 s at 2M events/s, at a load average of 56, outputs were
 | From 30 | The workers' capacity | Their loops were 97 to 99% busy. They are 50 to 60% busy in the steady state on a quiet machine, so a backlog of 45 s takes at least as long again |
 
 The backlog is the outage, 8 s for the start, and the age of the checkpoints. Being current within 45 s would therefore need a replay that is much cheaper for each row than the steady state. Nothing was changed for it.
+
+A zone that returned after 25 s made outputs **45 s** late, in one verified run on a machine without an idle core (load average 70). The surviving ingest loops went from 78% to 96% busy, and evaluated less than the input from then on.
+The returning processes take their CPU time from the survivors there, so that run does not show what separate machines would do.
+
+## Skew and many consumers
+
+One run of each on a busy machine, the release first.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| 85% of the events for one key of a `sequence` | 8M/s, the highest rate offered | The same |
+| 40% of the events from one producer | 8M/s; the client fell behind at 11M/s | 11M/s, the highest rate offered. An earlier run at a load average of 58 reached only 2M/s, with the client behind and the ingest loops 30% busy |
+| 200 consumers | 0.1 s late | 0.2 s late |
