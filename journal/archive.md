@@ -44,3 +44,29 @@ An idle period as the signal was rejected, because a pause of the resender would
 from after the restore, or `flushAutoSeal()`. A wall-clock producer that gives none holds its windows open, and the status names it.
 
 A refused cursor is answered with the minimum of itself and the restore point in each log. The point's own cursor would skip the records of logs in which the consumer was behind.
+
+## Measurements
+
+The archive was a directory on the nodes' disk. On an idle 32-core machine at commit `85325099`, `pivara` at 2M events/s ran alternately, 14 s after a warm-up of 16. All runs were verified and sustained.
+
+| | Without | With |
+|---|---|---|
+| Server cores | 12.1, 10.7, 10.4 | 11.0, 10.8, 10.3 |
+| Of them the controllers | 0.17, 0.17, 0.17 | 0.21, 0.21, 0.20 |
+| Acknowledgement p99, ms | 26, 24, 25 | 27, 25, 26 |
+| Its p99.9, ms | 33, 28, 30 | 37, 30, 53 |
+| Crossing to hold p99, s | 2.7, 2.2, 2.3 | 2.1, 2.3, 2.2 |
+
+`main` ran on a shared machine. At a load average of 11 to 15, it took 1.72 and 1.62 cores without, and 1.85 and 1.73 with the archive, at no higher p99 of acknowledgements.
+At 72, it took 2.15 and 2.20, but that p99 rose from 51 to 205 ms. The shared disk is the suspect, and was not isolated.
+
+| One restore each | Point | Command returned | First acknowledgement |
+|---|---|---|---|
+| `main`, 9 nodes, load average 70 | 0.43 GB | 10.2 s | 11.3 s |
+| `history` after 3M events/s for 117 s, 18 workers | 4.8 GB, of which 1.8 GB are checkpoints | 39.6 s | 42.2 s |
+
+The second run was meant to reach 10 GB of state. It saturated the machine, whose host withheld 983 CPU-seconds, so the point held a backlog and its age reached 21 s. Its replicas were still catching up when the run was ended.
+No restore of 10 GB has been run. The time was not profiled. The likely cost is that an ingest node decodes every object that has one of its logs, and syncs after each, before it serves any log.
+Downloading each log's tail first, and the closed segments in the background, would make acknowledgements independent of the size.
+
+A manifest has about 5 MB with 120 producers, probably mostly their retry digests.
