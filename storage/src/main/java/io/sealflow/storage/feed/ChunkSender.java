@@ -126,7 +126,7 @@ final class ChunkSender {
     }
     evaluatedRowCount += entries.getRowCount();
     if (usesBackground) {
-      evaluateInBackground(entries, views.getEvaluator(), selected, cached, isLagging);
+      evaluateInBackground(entries, views.getEvaluator(), selected, cached);
       return null;
     }
     return new RowDelivery(
@@ -200,19 +200,13 @@ final class ChunkSender {
       EntrySpan entries,
       SpanEvaluator evaluator,
       List<FeedView.Rows> views,
-      @Nullable CachedSpan known,
-      boolean isBacklog) {
+      @Nullable CachedSpan known) {
     CachedSpan cached = known != null ? known : cache.addSpan(entries.getSpan());
     cached.setPending(true);
     threadIndex = (threadIndex + 1) % BACKGROUND_THREAD_COUNT;
     CompletableFuture<SpanRows> rows =
         evaluator.evaluateAfter(
-            lastEvaluations.get(threadIndex),
-            threadIndex,
-            backgroundExecutor,
-            entries,
-            views,
-            isBacklog);
+            lastEvaluations.get(threadIndex), threadIndex, backgroundExecutor, entries, views);
     lastEvaluations.set(threadIndex, rows.whenComplete((_, _) -> onEvaluated.run()));
     backgroundSpans.add(new BackgroundSpan(entries, cached, views, rows));
   }

@@ -92,23 +92,20 @@ final class SpanEvaluator {
    * Computes {@code requested} on {@code executor}.
    *
    * @param previous the last evaluation with the same {@code threadIndex}, which has to end first
-   * @param isBacklog whether the rows are likely to be cached, and so need their counts by entry
    */
   CompletableFuture<SpanRows> evaluateAfter(
       CompletableFuture<?> previous,
       int threadIndex,
       Executor executor,
       EntrySpan entries,
-      List<FeedView.Rows> requested,
-      boolean isBacklog) {
+      List<FeedView.Rows> requested) {
     FeedEvaluator evaluator =
         backgroundEvaluators.computeIfAbsent(threadIndex, _ -> pipeline.createEvaluator(origin));
     return previous.thenApplyAsync(
         _ -> {
           SpanRows rows = evaluate(evaluator, entries);
           Map<FeedView.Rows, ViewRows> rowsByView = new HashMap<>();
-          requested.forEach(
-              view -> rowsByView.put(view, rows.getRows(view, isBacklog || isOrdered(view))));
+          requested.forEach(view -> rowsByView.put(view, rows.getRows(view, true)));
           return (view, _) -> Objects.requireNonNull(rowsByView.get(view));
         },
         executor);
