@@ -110,6 +110,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [State in sorted runs](state-store.md)
 - [One memory pool](memory-pool.md)
 - [Taking the disk off the event loop](state-background.md)
+- [A hundred million cards in small heaps](state-targets.md)
 - [Three caveats that were faults](three-caveats.md)
 - [Ties are broken by all fields](tie-order.md)
 - [Microsecond timestamps](timestamp-precision.md)

@@ -37,3 +37,19 @@ With 10 million cards, both kills of a run ended in a download, although the wor
 A checkpoint of 256 MiB or more now holds truncation for 60 s. Holding it for every shard was rejected, because a small checkpoint is copied faster than its input is replayed, and a full journal would wait for no gain.
 
 Afterwards, with 100 million cards on 15 workers of 256 MiB, two killed workers reopened the cards' files. They had three replicas again after 10.9 and 14.2 s, on a machine with a load average of 30 to 40.
+
+Two erased workers copied their 0.8 GB in 4.7 and 3.8 s, where `dd` with a sync wrote 281 MB/s. In another run, 0.5 GB took 5.3 s. The receiver's event loop was then idle for two thirds of the time, and its JVM mostly compiled.
+The likely limit is the window of 2 MiB, which a source serves only between its steps. A larger one was not tried.
+
+## Ten times the heaps
+
+`--workers 12 --setting memory=140MiB` was verified and not sustained: the cards were 63 s late. The load average was 80, so that figure says little, but the cause does not depend on it.
+The cache held 151 MiB of cards, and the 3 million active ones take 177. So 45% of the rows missed, against 12% with 331 MiB, and 10% that the workload sends to idle cards. Reading had 31% of the workers' samples, merges 13, collections 7, writing 5 and eviction 5.
+
+With 3% of the cards active and a tenth of the state as heap, the active cards are 30% of the heap. With free slots, keys that are used once and the merchants, the cache needs half of the heap, and the old generation is three quarters.
+Sharing the table made that no easier, because it shrank the state by which the heaps are measured.
+
+## Keys that expire
+
+A `deduplicate` with a `ttl` got 60 million random keys in 20 periods, on three workers of 256 MiB. From the third twentieth of the run on, a worker's disk stayed between 220 and 335 MB, and its anonymous memory between 416 and 440 MB.
+The sweep took 23% of the samples, and the rows themselves 14%. A third of the sweep tested each stored key against the cache, and now prefetches; that was not measured again. Another third wrote tombstones.
