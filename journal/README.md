@@ -131,6 +131,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Runs on one machine](one-machine-runs.md)
 - [Prompt stages and minor steps](prompt-steps.md)
 - [Several event loops in a client](client-loops.md)
+- [Group commits for periodic writers](group-commit.md)
 - [What an idle cluster costs](idle-cost.md)
 - [Pivara's latency on one-core machines](one-core-latency.md)
 - [Fewer packets and shorter waits for an acknowledgement](deferred-replica.md)

@@ -94,3 +94,34 @@ Three alternating runs of `25aab069` and `2c860c23` with the two commands of the
 | `pivara`, seal to delivery p99, s | 1.30, 1.42, 1.37 | **1.58, 1.71**, 0.92 |
 
 `main` is worse in every pair. The suspect is the [client's earlier flush](client-loops.md), which gave the faster acknowledgements and cost 11% in one run; that is not isolated.
+
+## After group commits and parallel collections
+
+Three alternating runs, all verified, with `--warm-up 20 --duration 15`. `main` had 10 vCPUs, and `pivara` ran beside it on 22, through the close of a day. The host delayed the release's runs by
+6, 25 and 1 CPU-seconds. The later build is `2475e2d0` with two small changes that were not kept: one for restricted writers, and the [pass at a commit](prompt-steps.md#second-round). Neither applies to these workloads.
+
+| | Release 0.3.0 | Later |
+|---|---|---|
+| `main`, server cores | 2.27, 1.94, 1.73 | 2.08, **2.10, 1.92** |
+| Of which ingest nodes | 1.24, 0.99, 0.87 | 1.01, 1.02, 0.94 |
+| Workers | 0.93, 0.87, 0.78 | **0.98, 1.00, 0.89** |
+| `main`, acknowledgement p99, ms | 39, 36, 32 | 25, 25, 24 |
+| `pivara`, server cores | 16.8 (not sustained), 13.8, 12.9 | 11.6, 11.2, 10.6 |
+| Of which the workers' compilers | 2.8, 2.4, 2.5 | 0.8, 0.8, 0.8 |
+| Workers' event loops | 8.0, 7.2, 6.7 | 6.8, 6.6, 6.3 |
+| `pivara`, peak GiB | 17.6, 16.4, 15.6 | 13.6, 13.8, 13.5 |
+| `pivara`, acknowledgement p99, ms | 1,335, 77, 70 | 26, 25, 24 |
+| `pivara`, seal to delivery p99, s | 2.35, 1.46, 1.42 | 1.46, 1.39, 1.26 |
+
+**`main` is still worse in two of three pairs**, and 2.7 to 2.9 times the peer's recorded 354,000 events per CPU-second. The suspect explained only the [ingest nodes' part](group-commit.md).
+The workers take 0.1 cores more. In profiles side by side, the largest difference is `SlotStore.preserveSlots` (0.04 cores), which records each access for the state store.
+Five times the peer would be 1.13 cores. The compilers take 0.4 cores in this interval, and the rest has no method above 8%.
+
+Most of `pivara`'s gain in such a short run is compilation that a zone's workers now share. Its loops gained 7 to 15%, so [the roofline](#what-separates-it-from-the-target) stands.
+Of its memory, the workers' heaps held 3 to 5 GiB in each zone in a run of `realtime`. How much of that is garbage in the old generation was not measured.
+
+| Change | By itself |
+|---|---|
+| A reader keeps a source log's replicas until its placement or segment changes | The lookups were 0.18 to 0.25 cores of the workers' profile on a busy machine, and 0.1 in an idle cluster. Afterwards they were 0.01, with a third of the workers |
+| A probe is answered from the journal's index | It had read and decoded an entry of each log: 0.6 cores of the ingest nodes' profile while readers lagged, and 0.03 otherwise. Not measured afterwards |
+| Background evaluation counts rows by entry only in a backlog, **reverted** | The counting was about 0.08 cores in a profile. But a stream that starts to lag then needs slices of spans without counts, and they are evaluated again (`CatchUpTest`). The figures above include the change |

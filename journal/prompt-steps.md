@@ -68,3 +68,45 @@ None of them is sliced yet. Not tried: a notice of each mark's commit (up to 10 
 | The tail: all loops of a worker process paused for 0.6 to 0.9 s, just after the hour | A collection log of a later run named `CodeCache GC Threshold`. The first close compiles much code, in every zone at once | `-XX:SweeperThreshold=80` |
 | `MarkArchiver` archived too early | It trusted a report of the limit that a step had lifted since. Earlier reports of marks exposed that | It checks such a report again |
 | Expected: the close of the hour blocks the holds, because `fraud_holds` shares their stage | That step took 0.13 to 0.2 s on a busy machine | None. A stage of its own would cost another full-rate feed |
+
+## Second round
+
+One verified run each on an idle 32-core machine, through the close of an hour. The first three were traced, with 20 s measured; the others had 15 s. A run holds 200 to 300 holds, so its p99 is nearly its maximum.
+All have a notice of each mark's commit. *Not sustained* means that some windowed sink was more than 5 s late, although the holds were not.
+
+| Run | Workers | Collector | Pass at a commit | Hold p50, p99, p99.9 in ms | Server cores | Workers' loops | Sustained |
+|---|---|---|---|---|---|---|---|
+| 1 | 9 | Serial | Every 10 ms | 345, 1,215, 1,283 | 15.2 | 7.7 | No |
+| 2 | 9 | Parallel | Every 10 ms | 90, 235, 291 | 15.1 | 8.4 | No |
+| 3 | 9 | Parallel | No | 107, 176, 184 | 13.9 | 8.3 | Yes |
+| 4 | 9 | Parallel | Once for each step | 105, 297, 404 | 14.9 | 8.5 | No |
+| 5 | 9 | Parallel | No | 93, 170, 336 | 13.8 | 8.3 | No (5.6 s) |
+| 6 | 12 | Parallel | Once for each step | 85, **137, 245** | 15.6 | 9.7 | Yes |
+
+Runs 4 to 6 also have aligned steps and a sliced removal of windows, and all but run 3 have slices of 1 ms. Run 5 is closest to the code that was kept.
+
+| Milliseconds after the mark is due, run 3 | p50 | p99 | First round, p50 and p99 |
+|---|---|---|---|
+| Acknowledged | 8 | 16 | 8, 17 |
+| The leader has all marks | 12 | 22 | 19, 31 |
+| Proposed | 22 | 35 | 28, 44 |
+| Committed | 27 | 42 | 33, 50 |
+| A worker knows it | 29 | 48 | 36, 60 |
+| Two replicas begin it | 49 | 121 | 61, 164 |
+| They have applied it | 58 | 138 | 70, 183 |
+| The consumer has the hold | 71 | 130 | 83, 224 |
+
+| Change | By itself |
+|---|---|
+| A writer announces a prompt mark's commit at once | The leader has all marks 4 ms after their acknowledgement instead of 11 |
+| The parallel collector for large processes with several nodes | The longest pause fell from 303 to 32 ms, and the 60th longest from 29 to 19 ms. Run 1 was also the first to touch that much of the machine's memory, which exaggerates this |
+| A minor step is proposed when a mark arrives, not on a fixed interval | Not separated. With the next two, the p50 fell from 107 to 93 ms |
+| Workers with a prompt stage yield after 1 ms instead of 4 | From applied to delivered, 11 ms in run 2 against 13 in run 3 |
+| A closing window is written to a checkpoint in progress block by block | Not measured afterwards. That one call had blocked a loop for 59 to 118 ms |
+| A feed pass when marks commit, before their step exists, **dropped** | Steps began 13 ms sooner, for 0.5 to 0.7 cores on the ingest loops: every chunk has twice as many ranges. With nine workers the tail grew |
+| Joining small lanes into batches of 4,096 or 8,192 rows, **dropped** | Steps of the two large stages took 554 ns for each event without it, and 547 and 532 with it. Thresholds gained, and the card table lost its path for a single lane |
+
+**Wrong guess:** that the tail comes from a few long calls. Nine workers are simply saturated, at 92% of their loops. On one thread, a step every 20 ms instead of every second raises the holds' stage from 80 to 259 ns for each event, and the cards' from 182 to 321.
+About half of that is cache misses: a lane's 200 rows find its three merchant tables cold, where 10,000 rows shared their lines. One table for the two thresholds by merchant and minute would remove a third of those, and is untried.
+
+**The targets are missed.** The latency was met once, with twelve workers and a pass that was dropped. The CPU is about 25% above `pivara`'s, which was measured beside another cluster. No run had a killed or slow node.
