@@ -21,3 +21,6 @@ The first attempt failed because steps and truncation change the version several
 | Messages of workers | 0.18 | 0.22 | Writers' heartbeats every 40 ms, which the takeover within 240 ms needs, and probes of every idle log |
 | Ingest nodes, without compilation | 0.28 | Not profiled | One heartbeat for all producers of a connection |
 | Controllers | 0.12 | 0.12 | |
+
+After readers began to [keep their logs' replicas](cpu.md#after-group-commits-and-parallel-collections), one run at a load average of 100 took 1.42 cores, of which 0.25 were compilation.
+The nodes' threads still woke 8,000 times a second. At some 70 µs for a wake-up, that alone exceeds the goal, so it needs fewer messages and syncs, not cheaper ones.
