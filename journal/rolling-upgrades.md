@@ -40,3 +40,16 @@ A machine that shuts down or a deleted pod refuses nothing, and there the timeou
 
 Nine processes were restarted in turn at 450,000 events/s, with 25 million keys and a costly component, each once the previous one was `live`. In one run on a shared machine,
 outputs were at most 0.7 s late, against 0.5 s before; release 0.3.0 had 7.2 s. The longest acknowledgement took 153 ms, while workers restarted and other jobs raised the load average to 50. Before any restart it was 85 ms.
+
+An upgrade of nine processes to a build with the inverted integers ran at 450,000 events/s with 2 million keys and an ordered stage. One worker went back and forward again. This is one run, at a load average of 70 to 105,
+with an administrator's credential. The output was verified.
+
+| During | Longest acknowledgement | Latest output |
+|---|---|---|
+| The last 5 s of the warm-up | 152 ms | 0.66 s |
+| Three controllers, two of them as the leader | 33 ms | 0.41 s |
+| Three ingest nodes | 63 ms | 0.41 s |
+| Five restarts of workers | 41 ms | 0.90 s |
+| `--finish` | 20 ms | 0.29 s |
+
+Not measured: an idle machine, separate machines, where the handover should matter most, and restricted producers, whose rolls pause for three commits.
