@@ -53,4 +53,6 @@ Results at commit `b5907eba`, one run each:
 | A backlog of 60 s, workers doubled | Shared, load 13 to 52 | The command took 8 s. The parents finished their step for 1.0 s, and the children ran 0.4 s later. Throughput rose from 144,000 to 278,000 events/s. Another stage was 1.1 s late, against 1.3 s before. Verified |
 | The same at five times the capacity, with a second stage resharded too | Shared | The running step took 3.1 s, and the rest 0.6 s. The second stage was 2.6 s late: its checkpoint took 1.3 s on the saturated workers. The timeout of the run ended the verification at 93% |
 
+At commit `e000f66c`, under a load of 80 to 90 and after a restart of all workers, the first case paused for 1.4 s and was 2.6 s late, against 1.2 s before. It was verified. The restart itself was 32 s late.
+
 In the first case, 1.0 s of the pause is the wait of the new workers for their last download. Children that follow the input before the barrier would remove that and the cold start, and were not built.
