@@ -29,3 +29,5 @@ Several outstanding slices for one partition would hide the acknowledgement too.
 
 The export already met its goal, and its ranges overlap. On the loaded machine the import showed no gain at all (0.41M/s), so only an idle one can judge it.
 A seal needs the outcomes of its slice, and so is a second round trip in each round. The broker of the benchmark runs without the optimizing compiler.
+
+Two ideas are unmeasured, and so not included: rounds above 16 MiB, which would fill the slices of JSON, and sending the next slice before the last one's seal is acknowledged.
