@@ -41,6 +41,13 @@ Afterwards, with 100 million cards on 15 workers of 256 MiB, two killed workers 
 Two erased workers copied their 0.8 GB in 4.7 and 3.8 s, where `dd` with a sync wrote 281 MB/s. In another run, 0.5 GB took 5.3 s. The receiver's event loop was then idle for two thirds of the time, and its JVM mostly compiled.
 The likely limit is the window of 2 MiB, which a source serves only between its steps. A larger one was not tried.
 
+## The cost of the disk
+
+That run took 8.2 server cores, including its four faults. The same 15 workers with 3 GiB each and no fault took 6.5, at a load average of 20 to 55. So state of 4.4 times the heaps keeps 79% of the events per CPU-second, by one pair of runs.
+An earlier attempt ran two such baselines side by side on the idle machine. Both stalled for seconds, for a cause that was not found, and neither counts.
+
+No run has limited the page cache.
+
 ## Ten times the heaps
 
 `--workers 12 --setting memory=140MiB` was verified and not sustained: the cards were 63 s late. The load average was 80, so that figure says little, but the cause does not depend on it.
