@@ -16,6 +16,9 @@ form of that state, so it cannot be deleted. Overwriting the previous checkpoint
 No change removes this limit. Acknowledged events must survive a power loss of all nodes, so the disks must hold the input or the state. The case's state is random keys, which no encoding shrinks,
 so some number of them fills any disks, and further input must wait. Storing checkpoints on other nodes, or a smaller reserve, would only move that point.
 
+**Margin.** With exactly the last checkpoint's size, the test later deadlocked in one of eight seeds: the next checkpoint did not fit the 322,059 usable bytes. Entries in flight, a free journal file and the state's growth
+all share the rest of the reserve. The journal now leaves 1.25 times that size, and all eight pass.
+
 **Small disks.** The reproduction of that limit had 40 MB of state on disks of 148 MiB. It failed for another reason: the reserves were fixed, so that disk had 4 MiB for checkpoints.
 They now scale with a disk below 2 GiB, down to four journal files, and the case passes (`SmallDiskTest`). State that really exceeds its disk still waits, with an alarm.
 

@@ -11,6 +11,12 @@ final class JournalSpace {
   /** Bounds the index, which takes about 40 bytes of heap for each record. */
   private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
 
+  /**
+   * The next checkpoint can be larger than the last, and cannot use the journal's free files. If it
+   * does not fit, nothing is ever truncated.
+   */
+  private static final double CHECKPOINT_GROWTH_FACTOR = 1.25;
+
   private final JournalFiles files;
   private final GroupCommitter committer;
   private final LogMap<LogIndex> indexes;
@@ -107,7 +113,9 @@ final class JournalSpace {
     long unusedBytes =
         Math.min(
             budgetBytes - (files.getUsedBytes() - stateBytes - Math.min(stateBytes, garbageBytes)),
-            availableBytes - reserveBytes - checkpointBytes.getAsLong());
+            availableBytes
+                - reserveBytes
+                - (long) (CHECKPOINT_GROWTH_FACTOR * (double) checkpointBytes.getAsLong()));
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
         availableBytes,
