@@ -69,6 +69,10 @@ public final class NodeAgent {
   private final Deque<NodeReport> queuedReports = new ArrayDeque<>();
   private Supplier<NodeLoad.Ingest> ingestLoadSource = () -> NodeLoad.Ingest.NONE;
   private @Nullable NodeLoad unreportedLoad;
+
+  /** A new leader needs the clock at once, so all reports carry it until the next load is due. */
+  private boolean isPathNew = true;
+
   private int queuedHopCount;
   private long reportedTerm;
   private ProgressReporter progressReporter;
@@ -248,6 +252,7 @@ public final class NodeAgent {
   }
 
   private void handlePathChange() {
+    isPathNew = true;
     long term = follower.getLeaderStatus().term();
     if (term != reportedTerm) {
       reportedTerm = term;
@@ -272,7 +277,10 @@ public final class NodeAgent {
             shards,
             unreportedLoad,
             context.loop().getMonotonicNanos() / 1_000_000,
-            context.loop().getWallClockMillis());
+            isPathNew || unreportedLoad != null
+                ? context.loop().getWallClockMillis()
+                : NodeReport.NO_CLOCK);
+    isPathNew &= unreportedLoad == null;
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));
   }

@@ -60,6 +60,7 @@ public final class NodeMessages implements MessageCatalog {
    *
    * @param load present once in each {@link NodeLoad#PERIOD}
    * @param monotonicMillis the sender's clock, comparable within one incarnation
+   * @param wallClockMillis {@link #NO_CLOCK}, except with a load and in the first reports on a path
    */
   public record NodeReport(
       int nodeId,
@@ -68,7 +69,9 @@ public final class NodeMessages implements MessageCatalog {
       List<ShardStatus> shards,
       @Nullable NodeLoad load,
       long monotonicMillis,
-      long wallClockMillis) {}
+      long wallClockMillis) {
+    public static final long NO_CLOCK = 0;
+  }
 
   /**
    * The progress of a producer's log.

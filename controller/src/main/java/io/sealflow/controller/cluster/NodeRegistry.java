@@ -79,7 +79,9 @@ public final class NodeRegistry {
     }
     lastReportTicks.put(report.nodeId(), tick);
     context.getOutages().recordReport(report.nodeId());
-    context.getClock().recordReport(report.nodeId(), report.wallClockMillis());
+    if (report.wallClockMillis() != NodeReport.NO_CLOCK) {
+      context.getClock().recordReport(report.nodeId(), report.wallClockMillis());
+    }
     if (report.load() != null) {
       context.getLoads().addLoad(report.nodeId(), report.load());
     }
