@@ -98,7 +98,7 @@ Runs 4 to 6 also have aligned steps and a sliced removal of windows, and all but
 
 | Change | By itself |
 |---|---|
-| A writer announces a prompt mark's commit at once | The leader has all marks 4 ms after their acknowledgement instead of 11 |
+| A writer announces a prompt mark's commit at once | The leader has all marks 4 ms after their acknowledgement instead of 11. **Withdrawn:** with it, a seed met [the stall of unordered output](bug-unordered-backlog-cancels-resharding.md). The latencies above include it |
 | The parallel collector for large processes with several nodes | The longest pause fell from 303 to 32 ms, and the 60th longest from 29 to 19 ms. Run 1 was also the first to touch that much of the machine's memory, which exaggerates this |
 | A minor step is proposed when a mark arrives, not on a fixed interval | Not separated. With the next two, the p50 fell from 107 to 93 ms |
 | Workers with a prompt stage yield after 1 ms instead of 4 | From applied to delivered, 11 ms in run 2 against 13 in run 3 |

@@ -70,9 +70,6 @@ public final class QuorumWriter implements LogWriter {
   /** The outstanding call to the controllers, or the delay before its retry. */
   private EventLoop.@Nullable Timer call;
 
-  /** Uncommitted marks that a prompt stage awaits. Their commit does not wait for an append. */
-  private final List<Long> promptMarkOffsets = new ArrayList<>();
-
   private boolean rollAdvised;
 
   /** The roll that has begun the phase {@link Phase#ROLLING} in this segment, if any. */
@@ -182,9 +179,6 @@ public final class QuorumWriter implements LogWriter {
       loop.execute(this::sendEntries);
     }
     requireNonNull(marks).recordEntry(entry);
-    if (entry instanceof LogEntry.Mark && hasPromptMarks()) {
-      promptMarkOffsets.add(getNextOffset());
-    }
     return window.add(entry);
   }
 
@@ -442,11 +436,6 @@ public final class QuorumWriter implements LogWriter {
     updatePendingNotification();
   }
 
-  private boolean hasPromptMarks() {
-    Source source = requireNonNull(description).source();
-    return source != null && source.hasMinorSteps();
-  }
-
   private boolean isCommitting() {
     return phase == Phase.WRITING || phase == Phase.ROLLING;
   }
@@ -474,9 +463,6 @@ public final class QuorumWriter implements LogWriter {
 
   private void reportProgress(boolean committedOffsetAdvanced) {
     if (committedOffsetAdvanced) {
-      if (promptMarkOffsets.removeIf(offset -> offset < getCommittedOffset())) {
-        channels.forEach(ReplicaChannel::sendCommittedOffset);
-      }
       updatePendingNotification();
       listener.onCommitted(getCommittedOffset());
     }
