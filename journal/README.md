@@ -420,6 +420,7 @@ The [known issues](../README.md#known-issues) are those that are open.
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)
+- [A backlog of unordered output cancels a resharding](bug-unordered-backlog-cancels-resharding.md)
 - [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
