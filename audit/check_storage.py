@@ -25,7 +25,7 @@ from cluster import MINIMAL_NODE_COUNTS, Layout, Node, wait_until
 from directed import Deployment, Suite, describe_differences, run_suites
 
 DISK_BUDGET_MIB = 64
-# The budget, the shares of producers and outputs (docs/logs.md), and two journal files.
+# The budget, the shares of producers and outputs (docs/internals/logs.md), and two journal files.
 MAX_RETAINED_EVENT_COUNT = (DISK_BUDGET_MIB + 64 + 512 + 32) * 2**20 // PAYLOAD_LENGTH
 WORKER_HEAP_MIB = 256
 SPILLED_EVENT_COUNT = 150_000

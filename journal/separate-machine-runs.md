@@ -73,7 +73,7 @@ of six machines. The [journal](width.md) has all runs.
 
 Production nodes with three controllers and equally many ingest nodes and workers, at commit `4ff01900`. There are three producers for each shard, and each
 sends one event and one mark every 100 ms. A frame costs its sender 100 µs, and nothing else takes time. Sealed latency counts from the end of a
-window, so it includes up to 100 ms until the next mark. [Feeds](../docs/feeds.md#scale) explains the mechanisms.
+window, so it includes up to 100 ms until the next mark. [Feeds](../docs/internals/feeds.md#scale) explains the mechanisms.
 
 | Nodes (shards) | 51 (8) | 249 (41) | 999 (166) |
 |---|---|---|---|
@@ -176,7 +176,7 @@ Ten kills in a row at 2M events/s, at commit `6bc56a07`. Each process was restar
 | The active sequencer, every 8 s | 15 one-core machines: 3 controllers, 3 sequencers, 6 ingest nodes and 3 workers. `--workload sequence --warm-up 25 --duration 88` | The longest time from an event to its delivery was 0.50 to 0.90 s, against 0.25 s without a fault. The 213 million events were numbered without a gap or a duplicate |
 | The controller leader, every 10 s | The nine four-core machines. `--time-scale 3600 --warm-up 25 --duration 102` | Another controller led after 0.30 to 0.48 s. No output was more than 0.54 s late |
 
-A killed process is noticed by its refused connections. A silent one takes a [timeout](../docs/controllers.md#restarts): after the zone was cut off, another controller led within about 1 s.
+A killed process is noticed by its refused connections. A silent one takes a [timeout](../docs/internals/controllers.md#restarts): after the zone was cut off, another controller led within about 1 s.
 
 ## A real hour
 

@@ -65,7 +65,7 @@ Simulated, with the longest latency of sealed output unless the row says otherwi
   nothing due, and the step waited for the next period. The first test passed with its one seed and failed with four others.
 - **That a roll costs a reader nothing.** In a narrow cluster it costs two rounds of 80 ms. At 166 shards those were 1.8 s, for every log that the balancer moved.
 - **That a dead node gets no logs.** Writers roll off it before it counts as down, so it had the fewest open segments and received the next ones.
-  [Placement](../docs/logs.md#placement) now skips silent nodes.
+  [Placement](../docs/internals/logs.md#placement) now skips silent nodes.
 
 ## On 267 machines
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.operators.testing.ComponentHarness;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.DiagnosticCollector;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
@@ -54,8 +54,8 @@ class DocumentedCodeTest {
 
   static List<String> findBlocks() throws IOException {
     List<String> blocks = new ArrayList<>();
-    try (DirectoryStream<Path> pages = Files.newDirectoryStream(Path.of("../docs"), "*.md")) {
-      for (Path page : pages) {
+    try (Stream<Path> files = Files.walk(Path.of("../docs"))) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         JAVA_BLOCK
             .matcher(Files.readString(page))
             .results()

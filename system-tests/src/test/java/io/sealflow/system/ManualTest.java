@@ -27,7 +27,7 @@ class ManualTest {
   private static final Pattern OPTION = Pattern.compile("--[a-z][a-z-]*");
 
   static List<Path> listPages() throws IOException {
-    try (Stream<Path> pages = Files.list(PROJECT.resolve("docs"))) {
+    try (Stream<Path> pages = Files.walk(PROJECT.resolve("docs"))) {
       return Stream.concat(
               Stream.of("README.md", "CHANGELOG.md").map(PROJECT::resolve),
               pages.filter(page -> page.toString().endsWith(".md")).sorted())

@@ -2,7 +2,7 @@ package io.sealflow.protocol.wire;
 
 /**
  * A release, and the feature levels at which it can run. A feature level fixes every format: it is
- * the {@link SinceRevision revision} of all records. See docs/formats.md.
+ * the {@link SinceRevision revision} of all records. See docs/internals/formats.md.
  *
  * @param version also that of the Maven artifacts and of the Python package
  */

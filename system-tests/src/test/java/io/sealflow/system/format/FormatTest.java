@@ -43,8 +43,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares each format with the golden file of its version; see docs/formats.md. The property
- * {@code sealflow.recordFormats} creates missing golden files and never replaces one.
+ * Compares each format with the golden file of its version; see docs/internals/formats.md. The
+ * property {@code sealflow.recordFormats} creates missing golden files and never replaces one.
  */
 class FormatTest {
   private static final Path GOLDEN_DIRECTORY = Path.of("src/test/resources/formats");
@@ -191,7 +191,7 @@ class FormatTest {
     }
     assertThat(file).as("the golden file; -Dsealflow.recordFormats=true creates it").exists();
     assertThat(file)
-        .as("the format %s; a change needs a new version (docs/formats.md)", name)
+        .as("the format %s; a change needs a new version (docs/internals/formats.md)", name)
         .hasContent(String.join("\n", lines));
   }
 
