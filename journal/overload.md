@@ -119,3 +119,15 @@ One run of each on a busy machine, the release first.
 | 85% of the events for one key of a `sequence` | 8M/s, the highest rate offered | The same |
 | 40% of the events from one producer | 8M/s; the client fell behind at 11M/s | 11M/s, the highest rate offered. An earlier run at a load average of 58 reached only 2M/s, with the client behind and the ingest loops 30% busy |
 | 200 consumers | 0.1 s late | 0.2 s late |
+
+## A zone's return on an idle machine
+
+`bench --workload pivara --warm-up 25 --duration 60 --fault zone-kill --outage 20,999`, alternating, all verified and sustained:
+
+| | `25aab069` | `34874551` |
+|---|---|---|
+| Longest lateness of outputs, s | 1.31, 0.89, 2.96 | 0.81, 0.68, 0.83 |
+| Of holds, s | 2.20, 1.92, 4.09 | 1.84, 1.75, 1.83 |
+| Server cores | 11.9, 11.2, 12.8 | 11.5, 11.4, 11.4 |
+
+In two runs of each, the returned zone was not current when the load ended 39 s later. The servers' CPU differs by only 4% here, against 19% in the [runs without a fault](cpu.md#after-group-commits-and-parallel-collections), where both workloads shared the machine.

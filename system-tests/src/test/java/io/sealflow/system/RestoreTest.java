@@ -76,11 +76,7 @@ class RestoreTest {
         assertThat(run(restored, "consume", "totals", "--subscription=payouts"))
             .contains("\"total_cents\":20,", "\"total_cents\":3,")
             .hasLineCount(2);
-        assertThat(postNote(restored, 2).body())
-            .contains("PRODUCER_FENCED", "sequence number 1 on");
-        assertThat(postNote(restored, 1).status()).isEqualTo(200);
-        assertThat(postNote(restored, 5).status()).isEqualTo(200);
-        assertThat(run(restored, "consume", "notes")).hasLineCount(3);
+        checkResendWithoutToken(restored);
         run(restored, "cluster", "backup");
       } finally {
         execute(restored, "cluster", "stop");
@@ -134,8 +130,22 @@ class RestoreTest {
     }
   }
 
+  private static void checkResendWithoutToken(Path restored) throws Exception {
+    assertThat(postToNotes(restored, "seal", "{\"before\":\"end\"}").body())
+        .contains("PRODUCER_FENCED", "sequence number 1 on");
+    assertThat(postNote(restored, 2).body()).contains("PRODUCER_FENCED", "sequence number 1 on");
+    assertThat(postNote(restored, 1).status()).isEqualTo(200);
+    assertThat(postNote(restored, 5).status()).isEqualTo(200);
+    assertThat(run(restored, "consume", "notes")).hasLineCount(3);
+  }
+
   /** Sends one event under a name that is never opened, and so has no session token. */
   private static GatewayClient.Reply postNote(Path directory, long sequence) throws Exception {
+    return postToNotes(directory, "events?first_sequence=" + sequence, "{\"id\":1}\n");
+  }
+
+  private static GatewayClient.Reply postToNotes(Path directory, String endpoint, String body)
+      throws Exception {
     ClusterFile cluster = ClusterFile.read(directory);
     NodeSpec gateway =
         cluster.nodes().stream()
@@ -143,7 +153,7 @@ class RestoreTest {
             .findFirst()
             .orElseThrow();
     return new GatewayClient(gateway, cluster.getCredentialFile("admin"))
-        .post("/v1/sources/notes/producers/0/events?first_sequence=" + sequence, "{\"id\":1}\n");
+        .post("/v1/sources/notes/producers/0/" + endpoint, body);
   }
 
   private static String createRow(long merchantId, long time, long cents) {

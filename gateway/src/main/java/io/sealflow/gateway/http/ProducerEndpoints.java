@@ -118,6 +118,7 @@ final class ProducerEndpoints {
         name,
         start,
         (producer, withdrawal) -> {
+          requireResend(producer);
           long before = seal.parseTime(producer.getSource());
           SealMap previous = producer.getSealedRegion();
           (ranges == null ? producer.seal(before) : producer.seal(ranges, before)).join();
@@ -152,7 +153,9 @@ final class ProducerEndpoints {
         name,
         start,
         (producer, withdrawal) -> {
-          requireResend(producer, firstSequence);
+          if (firstSequence > producer.getLastSavedSequence() + 1) {
+            requireResend(producer);
+          }
           // The local metadata may have missed a replacement that the session knows.
           Source current = producer.getSource();
           boolean isLegacyRetry = firstSequence < producer.getLegacySequenceCount();
@@ -176,16 +179,13 @@ final class ProducerEndpoints {
   }
 
   /** A name that was never opened has no token by which a restore could fence its client. */
-  private static void requireResend(Producer producer, long firstSequence) {
-    long nextSequence = producer.getLastSavedSequence() + 1;
-    if (firstSequence > nextSequence
-        && producer.isResendDue()
-        && producer.getSessionToken().epoch() == 0) {
+  private static void requireResend(Producer producer) {
+    if (producer.isResendDue() && producer.getSessionToken().epoch() == 0) {
       throw new HttpFailure(
           409,
           "PRODUCER_FENCED",
           "the cluster has been restored from its archive; resend the events from the sequence number %d on, or open the producer with a PUT to skip them"
-              .formatted(nextSequence));
+              .formatted(producer.getLastSavedSequence() + 1));
     }
   }
 
