@@ -70,3 +70,11 @@ No restore of 10 GB has been run. The time was not profiled. The likely cost is 
 Downloading each log's tail first, and the closed segments in the background, would make acknowledgements independent of the size.
 
 A manifest has about 5 MB with 120 producers, probably mostly their retry digests.
+
+## Found by independent tests
+
+| Find | Cause | State |
+|---|---|---|
+| An HTTP member without a token sealed after a restore, and closed a window without its lost events | Only requests with events were checked | Fixed: such a seal gets 409 |
+| A name without a token that joined after the restore point skips its lost numbers | Only members get a `PendingResend` | Open. Refusing every gap of a new name would also refuse names that begin at a high number |
+| A `produce` that was running at the restore point is not resumable, and `--new-input` then saved 29.1M events instead of 20M | By reading: `RestoredMetadata.restoreLog` changes a log's `writerId`, but not that of `ProducerInputs` | Open. Not tried: change both alike |
