@@ -1,6 +1,6 @@
 # Thousands of opening producers unseated the leader
 
-Seen in a run with 4,200 producers on separate machines. Case: `KB8`.
+Seen in a run with 4,200 producers on separate machines.
 
 **Symptom.** The leader changed six times there. On one busy machine, with each controller confined to one core, it changed once in one run.
 

@@ -1,6 +1,6 @@
 # A damaged `identity` file stopped its node
 
-Found by an independent, model-run review of the manual. Case: `KB15`.
+Found by an independent, model-run review of the manual.
 
 **Symptom.** The node refused to start until its directory was emptied, although it repairs any other damage from its peers.
 

@@ -1,6 +1,6 @@
 # A deposed leader could hide saved events from `consume`
 
-Cases: none on real processes; the simulator reproduces it. Found by an independent, model-run test, as a lead.
+Cases: none on real processes; the simulator reproduces it. Found by an independent, model-run test.
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A drained node kept the cluster unhealthy
 
-A model-run review suspected it (`D14`), and a simulation confirmed it: a full ingest node still raised `journal_full` after all its segments had moved.
+A model-run review suspected it, and a simulation confirmed it: a full ingest node still raised `journal_full` after all its segments had moved.
 
 **Cause.** A node keeps moved entries until their log is truncated.
 

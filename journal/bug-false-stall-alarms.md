@@ -1,6 +1,6 @@
 # The status blamed producers that were sealing
 
-Found by an independent, model-run test of the status page. Cases: `N1`, `N2`.
+Found by an independent, model-run test of the status page.
 
 **Symptom.** The page advised removing producers that seal once a minute. Three producers that seal every 45 s, 2 s apart, made the cluster unhealthy in every cycle.
 

@@ -1,6 +1,6 @@
 # A journal took the disk space of the checkpoint that would truncate it
 
-Suspected in [cluster-simulation.md](cluster-simulation.md) (`KB10`), and reproduced in a simulation.
+Suspected in [cluster-simulation.md](cluster-simulation.md), and reproduced in a simulation.
 
 **Symptom.** On nodes with both the ingest and the worker role, a burst of input filled the disks, and no event was ever acknowledged again.
 

@@ -1,6 +1,6 @@
 # Losing an ingest replica while another lags
 
-Suspected in [acknowledgement-stalls.md](acknowledgement-stalls.md). Case: `KB13`.
+Suspected in [acknowledgement-stalls.md](acknowledgement-stalls.md).
 
 **Refuted as a stall of unbounded length.** A replica acknowledges nothing until it has fetched its gap. But the writer rolls once the lost node counts as down, and the new segment starts
 behind the gap. In a simulation in which no fetch ever succeeds, acknowledgements resume within 5.5 s under an administrator's credential.

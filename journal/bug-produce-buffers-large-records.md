@@ -1,6 +1,6 @@
 # `produce` buffered a million records of any size
 
-Cases: `produce-buffers-large-records`. Found by an independent, model-run test of the clients, as a lead.
+Cases: `produce-buffers-large-records`. Found by an independent, model-run test of the clients.
 
 ## Symptom
 

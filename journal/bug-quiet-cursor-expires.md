@@ -1,6 +1,6 @@
 # Step markers expire the cursor of a quiet sink
 
-Case: `markers-expire-quiet-cursor`, from a lead of a model-run review.
+Case: `markers-expire-quiet-cursor`, which a model-run review suspected.
 
 **Symptom.** A cursor without a subscription gets `CURSOR_EXPIRED` after the sink's retention, although no record follows it. Nothing is skipped silently.
 
@@ -17,12 +17,12 @@ truncation record. A consumer skips deleted entries if its cursor's last rows ma
 now has one. Replicas vote only on the offset and the hash, because after an upgrade one may know the last rows and another not; the most precise value is kept.
 
 **Third fix.** No `RecordEnd` existed for rows that an earlier release wrote; an upgrade from `b34eadf1` on real processes confirmed the expiry. Before the leader truncates such entries of a sink,
-it now reads them backwards to the last rows (`ReleasedRecordEnds`). A scan by the workers would miss the logs of replaced versions. Rows that the earlier release has already deleted have no
+it now reads them backwards to the last rows (`LegacyRecordEnds`). A scan by the workers would miss the logs of replaced versions. Rows that the earlier release has already deleted have no
 checksum, so a cursor at or after its truncation offset skips the markers without a comparison. It was accepted without one while they were retained.
 
 Such a truncation waits for the read, about one round of 1 s. If the replicas report the log but do not serve it for 60 rounds, it proceeds, because a full journal may depend on it.
 
-**Test.** `QuietCursorTest`, `ReleasedRecordEndTest`, `LogCursorTest`.
+**Test.** `QuietCursorTest`, `LegacyRecordEndTest`, `LogCursorTest`.
 
 ## Related leads
 

@@ -7,7 +7,7 @@ A known issue of release `b34eadf1`. Case: `released-cursor-skips-after-restore`
 **Cause.** A cursor of 0.1.0 holds only a sink id, offsets and row counts, and counted as part of every history.
 
 **Fix.** Such a cursor can follow only entries that existed before the upgrade. Each node registers the ends of the output logs in its journal, and the leader keeps
-those of its first registration with this release (`ReleasedLogEnds`). It refuses a cursor beyond all of them, when a consumer opens or commits it. While [any node](bug-released-cursor-refused.md)
+those of its first registration with this release (`LegacyLogEnds`). It refuses a cursor beyond all of them, when a consumer opens or commits it. While [any node](bug-released-cursor-refused.md)
 has not registered, the error is `UNAVAILABLE` instead of `INVALID_CURSOR`.
 
 This was first rejected, on the guess that the ends are known only once the shards have recomputed their output. But a delivered entry is durable in two journals, also after a crash.

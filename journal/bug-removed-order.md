@@ -1,6 +1,6 @@
 # A threshold that lost its order could not be planned, or was not monotone
 
-Both were leads of a model-run review of replacements. They were shown in the planner, and not on real processes.
+A model-run review of replacements suspected both. They were shown in the planner, and not on real processes.
 
 | Symptom | Cause | Fix |
 |---|---|---|

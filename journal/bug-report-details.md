@@ -1,6 +1,6 @@
 # The report had an empty source name, a wrong warning and an incomplete search
 
-Found by an independent, model-run test of the report. Cases: `N6`, `N14`.
+Found by an independent, model-run test of the report.
 
 | Symptom | Cause | Fix |
 |---|---|---|

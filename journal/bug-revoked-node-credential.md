@@ -1,6 +1,6 @@
 # Clients accepted a revoked `node.pem`
 
-Found by an independent, model-run review of the manual. Case: `KB18`.
+Found by an independent, model-run review of the manual.
 
 **Symptom.** A server with a revoked node credential passed the verification of Java and HTTP clients.
 

@@ -1,6 +1,6 @@
 # No leader after a restart beside a silent controller
 
-Found by an independent, model-run test on separate machines. Case: `N16`.
+Found by an independent, model-run test on separate machines.
 
 **Open.** The window is 10 s, plus an election if the silent one led.
 

@@ -1,6 +1,6 @@
 # A skip also applied to equal records that the component could process
 
-A model-run review of the manual's caveats listed it (KB14).
+A model-run review of the manual's caveats listed it.
 
 **Symptom.** A component failed on the third of several equal records, because of its state. `skip-record` sent all of them to `errors`, also those of later windows. A replica that replayed a delivered one would stop with a mismatch.
 

@@ -1,6 +1,6 @@
 # A slow writer was not replaced while its standbys followed it
 
-A model-run review of the journal listed it (KB11). A simulated cluster reproduced it.
+A model-run review of the journal listed it. A simulated cluster reproduced it.
 
 **Symptom.** The writer of a dense `ARRIVAL` output slowed to a twentieth during a backlog. The output stayed at its pace, although both standbys were almost idle.
 

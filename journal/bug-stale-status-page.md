@@ -1,6 +1,6 @@
 # The status page showed old values as current
 
-Found by an independent, model-run test of the status page. Cases: `N4`, `N5`.
+Found by an independent, model-run test of the status page.
 
 | Symptom | Cause | Result |
 |---|---|---|

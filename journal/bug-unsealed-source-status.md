@@ -1,6 +1,6 @@
 # The status was healthy while the only producer never sealed
 
-Found by an independent, model-run test of the status page. Case: `N3`.
+Found by an independent, model-run test of the status page.
 
 **Symptom.** A producer sent for 108 s without a seal, and no window closed.
 

@@ -95,3 +95,14 @@ A first `report-refusal-early` survived 600 seeds, because requests complete in 
 Those 21 patches were all detected on commit `ba4f5fb`. The slowest were `skip-recovery-copy` (seed 1,614) and `starve-output-logs` (1,253).
 
 One run of `await-one-source` never ended, which showed a fault of the unpatched code. A row buffer that throws has already counted the batch that it refuses. Until its stopped engine was closed, any other shard of the node spilled that buffer in an endless loop, one empty file at a time. Spilling now stops when it releases nothing.
+
+## The mutations before release 0.4.0
+
+All 26 patches were detected, two of them after an update to the moved code. `skip-recovery-copy` had passed over 1,000 seeds when its run was stopped, because a sink shows a single copy only if a further
+fault destroys it. `QuorumMonitor` now requires that two nodes have confirmed each recorded end of a segment, and seed 1 detects the patch. The first version of that check
+failed 9 of 240 seeds without a patch. In the one that was traced, the tail reports had reached the leader inside a `ForwardMessage`, which the monitor did not decode. Another seed then showed that a restricted writer's log may end
+at an entry that the second replica holds but has not yet compared, so durable tails and served entries count too.
+
+The slowest others were `roll-off-kept-replica` (seed 865), `acknowledge-before-sync` (365), `starve-output-logs` (363), `roll-stale-writer` (310), `commit-without-kept-replica` (240) and `acknowledge-during-roll` (172).
+The remaining 19 failed within 27 seeds, so JIT compilation is most of their cost. The script therefore runs one simulation for each four cores, and repeats a failing seed without C2,
+which took 11 instead of 23 CPU-seconds in one run on a loaded machine.

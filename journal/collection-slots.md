@@ -29,3 +29,9 @@ Each page below the root is a table probe of one row, which is the likely cost; 
 ## Mistakes
 
 The first version never ended the callback of a merge's source state, which kept reading the pages of its first partition. A test of `verify` with two keys found it.
+
+## On real processes
+
+One key had 100,000 entries, and then 3,000 callbacks changed it and failed. With a map slot, the output was complete 10 s after the input began. With a `HashMap` in an object slot, it was not after 42 s: each failure still decodes the object.
+
+Random insertions into maps that exceed the cache are slow. Three workers of 256 MiB on four busy cores applied about 19,000 a second, because each reads a page and writes it again. The first such run [filled the disk](bug-deleted-files-fill-disk.md).

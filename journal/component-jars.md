@@ -28,7 +28,22 @@ Between JDK 17 and 25, 134 code points have another lower or upper case, and 11,
 The cost is that a later JDK needs a release of Sealflow, which must keep these tables for committed output. `JdkReleaseTest` holds their checksum.
 No later JDK was available, so the refusal has only a unit test.
 
-Not solved: the rules of a named zone are those of each JDK update, and defaults that a library reads by reflection or inside the JDK are the machine's.
+## Defaults that the JDK reads itself
+
+**Wrong guess: a list of calls can be complete.** An independent test found twelve that it missed, such as `String.format("%tF", millis)` and `"" + date`. Three nodes in different zones stopped
+as not deterministic, and `run` wrote another day without an error.
+
+| Option | Assessment |
+|---|---|
+| Extend the list | `"" + date` and `%t` have no call of their own |
+| Set the defaults once, at the start | Changes the replay of rules before V4 |
+| Set them when a jar is loaded | A replacement has both kinds of jar in one process |
+| A `TimeZone` subclass that depends on the thread | `Locale` is final |
+| Install the defaults that each callback needs, and let callbacks with different needs exclude each other | Chosen: `ProcessDefaults`. A callback pays one fence, which was not measured, and the defaults change only while old rules are replaced |
+
+A jar's own `setDefault` outlasted the jar, and gave its successor another hour until the next restart. Those calls are now removed; a refusal would have missed libraries.
+
+The rewriting stays, because codecs run outside callbacks, and the charset and `Math` have no setter. Classes that are not from a deployed jar, as in a user's unit test, leave the defaults alone.
 
 ## Named time zones
 
@@ -45,3 +60,6 @@ JDK's rules as a further jar, if any class can obtain a zone. They are then part
 
 `java.util.TimeZone` has a database of its own, so its lookups are rewritten, and return stored objects. A subclass over `ZoneRules` was rejected, because `GregorianCalendar`
 assumes one standard offset for all years of a foreign subclass.
+
+The verifier's loader listed the helper classes that it shares, and lacked `PortableZones`. Its rewritten copy called itself, so `deploy` refused every jar that looks up a `TimeZone`, which includes any that uses Jackson.
+An independent test found that. Both loaders now share the helpers' whole package.

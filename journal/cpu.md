@@ -125,3 +125,56 @@ Of its memory, the workers' heaps held 3 to 5 GiB in each zone in a run of `real
 | A reader keeps a source log's replicas until its placement or segment changes | The lookups were 0.18 to 0.25 cores of the workers' profile on a busy machine, and 0.1 in an idle cluster. Afterwards they were 0.01, with a third of the workers |
 | A probe is answered from the journal's index | It had read and decoded an entry of each log: 0.6 cores of the ingest nodes' profile while readers lagged, and 0.03 otherwise. Not measured afterwards |
 | Background evaluation counts rows by entry only in a backlog, **reverted** | The counting was about 0.08 cores in a profile. But a stream that starts to lag then needs slices of spans without counts, and they are evaluated again (`CatchUpTest`). The figures above include the change |
+
+## Profiles on a machine whose memory has been written
+
+A new virtual machine maps each page of its memory on the first write, at about 0.2 GB/s. The runs from here on follow a program that writes 96 GiB and exits, which treats both releases and the peer alike.
+
+`main` at 2M events/s, in cores for one replica. The host withheld CPU time, and the cluster took 2.4 cores.
+
+| Ingest node | | Worker | |
+|---|---|---|---|
+| Sockets and wake-ups | 0.14 | Probes of the state table | 0.08 |
+| Writing and syncing the journal | 0.11 | Sums and the threshold's bounds | 0.05 |
+| Feed | 0.11 | Recording accesses for checkpoints | 0.03 |
+| Decoding and validating entries | 0.07 | Sockets, decoding, steps and the rest | 0.15 |
+| Digests for retries | 0.04 | Compilers | 0.05 |
+| Compilers and collector | 0.03 | | |
+
+Half of an ingest node's time goes to sockets and the journal, mostly for messages and syncs whose number depends on the batch interval and not on the rate. At 20M events/s the same code does 1.6M events per CPU-second.
+
+| Idea | Result |
+|---|---|
+| `CacheFlags.recordAccess` stores only flags that change | 3.5 ns for each row instead of 4.4 in a microbenchmark, or 0.005 cores. Dropped |
+| No group commit on ingest nodes | 3,960 wake-ups a second instead of 3,390, and 2.43 cores against 2.40 beside it |
+
+## Against the release and the peer
+
+Three rounds of `25aab069` and `d5cd06f4`, all verified. Within a round, three `main` clusters ran side by side on 10 vCPUs each, with rotating cores. Then the peer ran beside two idle clusters, and then `realtime` alone.
+The host withheld 764 CPU-seconds in the first round, and 7 and 5 in the others.
+
+    bin/sealflow bench --warm-up 20 --duration 30 [--tls --producer-credentials]
+    bin/sealflow bench --workload pivara --rate 10 --workers 9 --warm-up 40 --duration 20
+    bin/sealflow bench --workload realtime --warm-up 25 --duration 30 --event-start 2026-01-01T12:59:25Z
+
+| | Release 0.3.0 | `d5cd06f4` | Target |
+|---|---|---|---|
+| `main`, server cores | 2.17, 1.42, 1.44 | **2.43, 1.61, 1.58** | |
+| The peer with fsync, events per CPU-second | | Not sustained, 497,000, 485,000 | |
+| `main` over the peer, rounds 2 and 3 | 2.8, 2.9 | **2.5, 2.6** | 5 |
+| `main`, acknowledgement p99 in ms | 213, 27, 29 | 136, 21.5, 21.7 | 15 |
+| With TLS and producer credentials, server cores | | 2.93, 2.01, 1.97: +21, +25, +25% | +15% |
+| Idle cluster, cores | 2.64, 2.01, 2.08 | 1.94, 1.39, 1.39 | 0.2 |
+| `realtime`, hold p99 in ms | | 165, 148, 150.3 | 150 |
+| Its p99.9, which is the slowest hold | | 171, 196, 302 | 250 |
+| Its server cores; all were sustained | | 15.2, 14.6, 14.9 | |
+
+| Target | What separates it, in rounds 2 and 3 |
+|---|---|
+| Five times the peer: 0.82 cores | The event loops alone take 1.1 cores, and compilers 0.3. The [floor](main-job-speed.md#from-21-to-115-cores) of three replicas is 0.5, so the target allows 0.3 for everything else. Against the release, workers' loops take 0.07 more and ingest loops 0.04 |
+| TLS and credentials | The ingest loops take 0.36 cores more. In a profile of one node, hashing was 0.04, comparing and encoding hashes 0.05, and sockets with encryption 0.05. The target needs two of these three gone |
+| Idle | Compilers take 0.3 cores, and threads wake 7,400 times a second. In a zone's workers, a quarter of the time is checkpoints, and a quarter sockets and messages |
+| Acknowledgement p99 of 6 ms with `--batch-interval 2ms` | One run: 3.8 ms (p50) and 10.2 ms (p99), on 2.5 cores |
+| 30M events/s | One run of `125aedde` sustained 20M on 12.5 server cores, with 12 s measured; the clients took 5.6. One run at 30M acknowledged 17.6M, with 15.4 and 5.0 cores. The workers' collections rose from 0.7 to 1.3 cores, and the ingest nodes' from 0.1 to 0.6. Cores were idle, and the disk is the [suspect](../docs/benchmarks.md#results-on-one-machine); that run was not profiled |
+
+`pivara` was not run again, and the release was not run at 20M or 30M events/s.

@@ -29,6 +29,7 @@ The shard's own run only hashes those logs (`FollowingLog`), and takes them over
 | A corrected jar applies only to the failed component | The others have run beyond the switch point with the old one |
 | A replica with a partial run does not pause for a resharding | Its output lies beyond its reported input |
 | A restart that trusts a stored failure is verified again when another component fails | The previous process went on voting for that one |
+| A stop is known once the *failed* component's logs have reached the peers' ends; the published vote history still needs all logs | After a restart without the stored failure, no run reaches the end of a second failed component's log, so the skip was refused for good. Publishing `COMPLETE` instead was rejected, because peers would trust it for the unverified logs |
 | A log that is not deterministic also starts a partial run | It stops a shard as a poison record does |
 
 ## Limits

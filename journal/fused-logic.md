@@ -115,6 +115,6 @@ Alternating on an idle machine, c5113af and then `36f4750d` for each seed; all v
 | 1602 | 5.36; 4.93 | 1.84; 1.80 | 29,752; 19,425 | 6,934; 5,245 |
 | 1603 | 5.45; 5.16 | 1.90; 1.89 | 29,685; 19,575 | 6,732; 5,439 |
 
-The [latency targets are met](../docs/benchmarks.md#pivara-at-2m-eventss), and those for CPU and memory are missed. Untried, with estimates as shares of a worker: one pre-aggregation
+The [latency targets are met](../docs/benchmarks.md), and those for CPU and memory are missed. Untried, with estimates as shares of a worker: one pre-aggregation
 of each lane for all its thresholds, so that only groups near a threshold are sorted (5%); passing the slots of one custom component to the next that shares them (2%); a young generation
 of 128 MiB (1.1 GiB in total, at more collections for string keys).

@@ -54,3 +54,60 @@ An unrelated change of the journal's group size made `CatchUpTest` fail, with 23
 
 One run on real processes followed, with one core for each node and a load of 70 to 110 on the machine. Evaluation was linear after about 25 s, but output stayed between 0 and 1.4M events/s, with a mean of 520,000 against 400,000 before.
 It was verified. The cause of its last 10 s without output was not traced.
+
+## Three faults that only real processes showed
+
+Runs with each node limited by `SIGSTOP` to 15% of the time, on a machine with a load average of 80 to 140. They logged each reader's servers, and each node's evaluated rows and CPU time. Each row is one run before the change and one after it.
+
+| Fault | Evidence | Change | Afterwards |
+|---|---|---|---|
+| A node that joined a second later missed the division. Writers' rolls then gave it a few logs, so it was no longer underused | One zone stayed at 49, 13, 17 and 18 logs, and its second node evaluated nothing for 35 s | A division waits up to 8 s for nodes that are starting. An overloaded node with 1.25 times the mean traffic also gives logs to overloaded ones. Traffic is the mean of 4 s, not one report | No node had more than 29 logs after 27 s. `LogPlacementTest` has both cases |
+| Saturated servers accepted other zones' readers. A backlog is evaluated on background threads, so the event loop was under its limit of 85%. The simulator evaluates on the loop, and never showed it | All three workers left servers, in 124 changes of their routes. One moved 74 logs to another zone's old node | A server also refuses while its background threads are 85% busy | One worker did so, in 32 changes |
+| About a minute later, output almost stopped while all nodes were busy. This is probably the untraced stop above | Means of 134,000 events/s over 85 s, with five samples of 8 s at 0, while each zone evaluated about 580,000 rows/s | See below | 316,000 events/s, and no sample under 149,000. The slowest nodes allowed about 440,000 |
+
+The feed of the `errors` sink has no rows, so it reads ahead on the faster nodes and caches the other feed's rows. Its logs reach a server at different times, so its spans mix entries that are many steps apart.
+The other feed then needs slices, and its rows are combined, so each slice is evaluated again. That runs on the event loop, but it first waited for a turn of the background threads, which the stream with less lag almost always won.
+A slice no longer waits. In profiles afterwards, slices took 23 to 25% of the two faster nodes and nothing on the slowest.
+
+**Wrong guess:** that the `errors` stage had jumped ahead by copying a peer's state. Two zones did so in the first such run, but the stop repeated with one copy, and began before it.
+
+**Left:** those entries are still evaluated twice, and the second time on one thread. Spans that end at a step's boundary, or slices on the background threads, would remove that. It arises only while the added nodes together remain too slow for the input.
+
+## Cold code and the throttle
+
+To separate the compiler from the division, twelve nodes first ran the load for 24 s. Nine were then drained, all were limited as above, and after 24 s of overload the drain was cancelled. Load average 92, one run:
+
+| Seconds after the cancellation | Before | 0 to 8 | 8 to 16 | 16 to 24 | 24 to 32 | 32 to 48 |
+|---|---|---|---|---|---|---|
+| Output, thousand events/s | 199 | 224 | 748 | 674 | 748 | 823 |
+
+With compiled code, the target of 80% of linear is thus met after 8 to 16 s. With new processes on the same machine, output reached 300,000 to 450,000 events/s, for two reasons:
+
+- A new node evaluates about 3,800 rows for each 10 ms of CPU time and an old one 5,700, because its compiler is throttled too. The compiler still took 12 to 22% of a new node after 80 s.
+- The throttle resumes all nine nodes at the same instant, so their 27 busy threads compete for the cores. On ten shared cores, the nodes that were resumed last got 0.22 cores and the first 0.35 to 0.45. A step needs all four nodes of a zone.
+  The run above staggered the throttles and used all cores, so it removes both causes and does not give their shares.
+
+## On an idle machine
+
+Three verified runs of `37a57177` with new processes, on 16 of 32 vCPUs and tmpfs. Two other cases ran on the remaining vCPUs until the nodes were added. Three nodes delivered about 335,000 events/s, so 80% of linear is 1.07M.
+
+| Seconds after the nodes have started | 0 to 11 | 11 to 22 | 22 to 32 | 32 to 42 | 42 to 52 | Over 5 s late for |
+|---|---|---|---|---|---|---|
+| Output, thousand events/s | 179 | 539 | 658 | 718 | 1,137 | 62 s |
+| | 239 | 478 | 898 | 1,017 | 1,018 | 55 s |
+| | 239 | 419 | 719 | 838 | 1,137 | 57 s |
+
+**The target of 20 s is missed:** it takes 40 to 50 s, and one run stayed at 76%. The case's own limit of 60 s held in two of the three runs. An earlier build needed 51 s in one unconfined run, so the changes above show no gain on a quiet machine.
+Not tried: running the plan's feeds on generated rows before a new node takes logs.
+
+## Both changes are reverted
+
+`2ff3cfff` and `43bcf0d9` gained nothing on an idle machine, and a zone's outage then collapsed. The longest lateness of outputs, in verified runs of
+`bench --workload pivara --seed 412 --warm-up 25 --duration 45 --fault zone-kill --outage 20,999` on 32 idle cores, of which the last three pairs alternated:
+
+| With both | Without |
+|---|---|
+| **13.2 s, 18.1 s**, 0.6 s, 0.9 s | 0.8 s, 2.0 s, 0.8 s |
+
+Two of four against none of three does not prove the cause, and the commits were not separated. The suspect is `43bcf0d9`, which lets a returning zone's slices run on the event loops of the healthy zones.
+The faults that they fixed are open again. Measure this case before restoring either.

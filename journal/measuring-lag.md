@@ -16,7 +16,7 @@ Steps are such positions for free. For a stage without steps, a worker asks the 
 
 A restarted worker does not know the age of its backlog, so its delay starts at 0. `catching_up` therefore also requires that it has passed the first position that it learned. A fixed wait instead would have made every start slower.
 
-A shard's delay is that of its second fastest live replica. One slow replica is no problem, since it delays no output. The threshold is a delay, not a trend: a cluster that is a minute behind and catching up is not healthy either.
+A shard's delay is that of its second fastest live replica. One slow replica is no problem, since it delays no output. A delay of 10 s is a problem whatever its trend: a cluster that is a minute behind and catching up is not healthy either.
 
 **CPU by component** is not measured. Timing each operator call costs two clock reads for each batch and task on the hot path, and shards are what an operator can add. Components show their stage's figures.
 
@@ -28,3 +28,7 @@ A counting sketch would touch every row. Behind partial aggregation the samples 
 **Real processes** showed two faults that the scripted simulation had not. With two workers throttled to 8%, the problem blamed the component and advised more shards, because a throttled
 replica is busy all the time; it now compares with a peer that keeps up. A key with 30% of the rows appeared as three keys with 4%, one for each window of a second; samples now omit time fields.
 An overload of about 4% stayed `healthy` for the 70 s that it was watched, at 3 s of lateness, which is the cost of a threshold.
+
+**A shorter delay that grows** is therefore a problem too, from 2 s on: the minimums of three consecutive intervals must each rise by 0.5 s. Minimums ignore the closes of windows.
+Intervals of 20 to 320 s are tried. With only 20, 80 and 320 s, a test missed an overload of 4% in a stage without steps, whose delay rises 2 s at a time.
+The problem lasts until the delay is below 2 s, so that it does not flap. A new leader starts without a history.

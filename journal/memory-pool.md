@@ -68,9 +68,9 @@ With that, the cache's share rose from 7/16 to 47% of the heap, and the workers 
 Under a backlog, a worker of 256 MiB has 32 MiB of read-ahead and up to 64 MiB of rows, and its cache yields to them. Eight stateful components then left 162 to 181 MiB live,
 and collections took a fifth of the CPU time. The groups of a sliding aggregate whose seals close only some keys are still indexed in the heap.
 
-**Not fixed.** Six components with 16 shards each, on three workers of 256 MiB, still end a worker under a backlog of 180-byte rows. Its heap had 94 to 128 MiB of chunks against 48 reserved: a stream gets one
+Six components with 16 shards each, on three workers of 256 MiB, still ended a worker under a backlog of 180-byte rows. Its heap had 94 to 128 MiB of chunks against 48 reserved: a stream gets one
 chunk whatever its window is, and each shard of a lookup table reads whole entries of 750 KB from three servers. Smaller buffers for those tables, and a limit of waiting rows that shrinks with the cache, were kept.
-The case fails with them too. Limiting a span to its reader's window lowered the entries only from 45 to 36 MiB, and was dropped. A real bound needs chunks that can be divided.
+The case failed with them too. Limiting a span to its reader's window lowered the entries only from 45 to 36 MiB, and was dropped. [Scratch files](input-buffer.md) later bounded them.
 
 Keys of 100,000 characters ended no worker at 5 GB of state, but the bounds of their files took 58 MiB.
 

@@ -92,6 +92,48 @@ At `be3c5949`, on an idle machine with 32 cores, three runs at each rate were cu
 Each log keeps about 20 KB of digests, which it replaces many times a second, so every young collection copies them: 10 to 15 ms for 400 logs.
 A serial collector stops all nodes of a process for the survivors of all. Processes of several nodes now use the parallel collector.
 
+## 20M events/s: the disk's limit and ours
+
+The same command on idle machines with 32 vCPUs, with the parallel collector. Three runs had their data on the disk, and alternated with three on tmpfs. All were cut off before the end of their verification, so the figures are times from the log, and counters of the machine. **None was sustained on the disk.**
+
+| | Disk | tmpfs |
+|---|---|---|
+| The load, which should end after 45 s | Not ended after 85 s, in all three | 45, 45 and 68 s. In the last, which ran first, the kernel took 17 cores to map untouched memory |
+| Backlog after the load | | 9 and 11 s, and not ended |
+| Writes to the disk | 830 to 1,070 MB/s for 10 to 15 s, then mostly 390 to 720; once almost none for 20 s | |
+| Elections after the first | 1, 0, 1 | 0, 0, 2 |
+
+**The disk cannot take this load.** The three copies of an event are about 52 bytes, so 20M events/s are 1,050 MB/s. On another machine of the kind, `dd` with `fdatasync` wrote files of 2 GB at 231 to 257 MB/s, beside a build and other writers of memory.
+Even without the 4 bytes of an event's digest, the load would need 800 MB/s.
+
+**Without the disk, the ingest loops are the limit.** One run each on tmpfs, with memory that had been touched before, sampled for 10 s under load:
+
+| Rate | Ingest nodes, workers | Ingest loops: busy, CPU | Workers' loops busy | Lag | Backlog after the load |
+|---|---|---|---|---|---|
+| 20M | 9, 12 (the default); the host withheld 112 CPU-seconds | 96%, 71% | 38 to 57% | 8 to 9 s | 16.5 s |
+| 20M | 9, 21 | 98%, 80% | 22 to 32% | 5.5 s | 9.1 s |
+| 20M | 12, 15 | 96%, 64% | 48 to 69% | 3 to 4 s, and one replica 13 s | 5.7 s |
+| 20M | 12, 15, each in its own process | 92% | 60 to 86% | Collapsed, with an election. The compilers took 4.5 cores | |
+| 16M | 9, 12 | 97%, 81% | 46 to 71% | 2 s | 3.5 s |
+
+More workers do not end the backlog, so the hot shard, which was the first guess, is not the cause. The machine used 25 to 27 of its vCPUs, of which the clients took 8 to 9.
+A loop that is busy without using CPU is paused for a collection, or waits for a processor. The runs did not separate these.
+
+Each of the nine ingest nodes gets 40,000 entries a second, of 167 events each. Two profiles with 16,700 and 10,000 events/s for each producer, on a busy machine, show why the loops stay saturated:
+
+| Share of the event loop's samples | Current readers, 180 logs | Lagging readers, 400 logs |
+|---|---|---|
+| Decoding and accepting appends | 34%, of which merging digests is 10 | 19% |
+| Writing the journal | 13% | 13% |
+| Reading entries for the feeds | 8% | 10% |
+| Evaluating and encoding | 22% | On other threads |
+| Writing the span cache, copying and slicing from it, and planning those reads | 0 | 33% |
+
+So a backlog moves the evaluation off the loop, and puts more work on it than that took. Cold code starts a backlog during the warm-up, and the loop then has no spare time to end it; at 16M it is as busy as at 20M.
+The feeds' scratch files held 2 to 7 GB in these runs. In the second profile the workers were slow too, so it may overstate the cache's share.
+
+Not tried: planning a read in time that is independent of the number of logs (12% of the loop), reading and writing the cache on the background threads, and fewer, larger entries while a replica is saturated.
+
 ## Faults in a row, and a cold start
 
 `bench --workload pivara --duration 120 --faults --seed 119249658` was 18 s late in release 0.3.0. Now one verified run at a load average of 15 to 30 was at most 0.73 s late, and its holds 1.8 s.
@@ -107,6 +149,8 @@ After a power loss of 20 s at 2M events/s, at a load average of 56, outputs were
 
 The backlog is the outage, 8 s for the start, and the age of the checkpoints. Being current within 45 s would therefore need a replay that is much cheaper for each row than the steady state. Nothing was changed for it.
 
+At 600,000 events/s on six cores and a load average of 120, one verified run of `a319e4d6` was current 85 s after a power loss of 10 s. Lateness stayed at 42 s for 17 s, and the replay then rose from twice to nearly four times the input rate.
+
 A zone that returned after 25 s made outputs **45 s** late, in one verified run on a machine without an idle core (load average 70). The surviving ingest loops went from 78% to 96% busy, and evaluated less than the input from then on.
 The returning processes take their CPU time from the survivors there, so that run does not show what separate machines would do.
 
@@ -119,6 +163,17 @@ One run of each on a busy machine, the release first.
 | 85% of the events for one key of a `sequence` | 8M/s, the highest rate offered | The same |
 | 40% of the events from one producer | 8M/s; the client fell behind at 11M/s | 11M/s, the highest rate offered. An earlier run at a load average of 58 reached only 2M/s, with the client behind and the ingest loops 30% busy |
 | 200 consumers | 0.1 s late | 0.2 s late |
+
+Three alternating runs followed on an idle machine, each case on 8 vCPUs with tmpfs, all verified. Each rate lasted 15 s, and the first began on cold processes.
+
+| Case | `25aab069` | `37a57177` |
+|---|---|---|
+| One producer with 40%, at 5M, 8M and 11M/s | All sustained | All sustained |
+| One key with 85%: longest lateness at a first rate of 2M/s | 3.7, 3.6, 3.1 s | **5.3, 4.5, 5.3 s** |
+| The same at 6M/s | 5.4M to 6.0M/s of output | Not offered, because the case stops when a rate ends over 2 s late |
+
+**A cold start with a hot key is thus slower than in the release,** and its cause is not isolated. After a first rate of 0.5M/s, the hot shard's loop was 20 to 23% busy at 1M/s in both builds, in one run each on a busy machine.
+So the steady cost is unchanged at that rate, and the suspect is the time until the code is compiled.
 
 ## A zone's return on an idle machine
 

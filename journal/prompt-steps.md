@@ -110,3 +110,42 @@ Runs 4 to 6 also have aligned steps and a sliced removal of windows, and all but
 About half of that is cache misses: a lane's 200 rows find its three merchant tables cold, where 10,000 rows shared their lines. One table for the two thresholds by merchant and minute would remove a third of those, and is untried.
 
 **The targets are missed.** The latency was met once, with twelve workers and a pass that was dropped. The CPU is about 25% above `pivara`'s, which was measured beside another cluster. No run had a killed or slow node.
+
+## Third round
+
+Traced and verified runs through the close of an hour, one of each. The machine's memory had been written once before. The first three have 40 s measured, with 375 holds, on a quiet host.
+The last three have 20 s, and the host withheld CPU time from the first two of them.
+
+| Workers | Minor step every | Commit notice | Hold p50, p99, p99.9 in ms | Server cores | Sustained |
+|---|---|---|---|---|---|
+| 12 | 20 ms | Yes | 98, 148, 220 | 15.1 | Yes |
+| 12 | 30 ms | Yes | 103, 164, 207 | 15.1 | Yes |
+| 12 | 30 ms | No | 105, 148, 196 | 13.5 | Yes |
+| 9 | 20 ms | No | 128, 288, 290 | 14.8 | No |
+| 12 | 20 ms | No | 139, 326, 353 | 17.9 | No |
+| 12 | 30 ms | Yes | 95, 198, 225 | 14.0 | Yes |
+
+| Milliseconds after the mark is due: p50, p99 | Row 1 | Row 2 | Row 3 |
+|---|---|---|---|
+| The leader has all marks | 13, 23 | 13, 24 | 18, 31 |
+| Proposed | 22, 42 | 24, 46 | 29, 56 |
+| Committed | 27, 48 | 29, 53 | 35, 61 |
+| A worker knows it | 29, 50 | 31, 55 | 37, 63 |
+| Two replicas begin it | 43, 85 | 50, 88 | 54, 86 |
+| They have applied it | 49, 99 | 57, 106 | 60, 96 |
+| The hold, from its crossing event, which precedes the mark by 10 to 60 ms | 98, 148 | 103, 164 | 105, 148 |
+
+| Change | By itself | Decision |
+|---|---|---|
+| Twelve workers for 2M events/s | Their loops are 71 to 80% busy, against 90% with nine | **Kept**, as the benchmark's default. It sizes the cluster, and makes nothing cheaper |
+| A minor step every 30 ms | Controllers 0.63 to 0.56 cores, and no change in the total. `EngineBenchmark` takes 3 and 5% less in two pairs. Steps are applied 8 ms later | Dropped |
+| The notice of a prompt mark's commit (`5c30d9bc`) | The leader has all marks 5 ms sooner. The holds show no gain, and the run without it took less CPU | Not restored |
+
+**Wrong guess:** that longer steps would warm the tables. The holds' stage takes 110 ns for each event with a step every second, and 260 with one every 20 or 30 ms: other stages empty the cache in either interval.
+Probes and accumulators of its three merchant tables are half of that difference. Sharing one table needs a new rule version, because it changes the stored state.
+
+**The tail.** The slowest hold of nearly every run is the one at the close of the hour. In a trace at a quarter of the load, the closing step took 20 ms on two replicas, and the next three took up to 75 ms, against 8 otherwise.
+New tables grow then, and code runs for the first time; the two were not separated. The rest of the tail is the workers' young collections, of 16 ms on average and up to 46.
+
+**With a killed node the target is missed by far.** In one run with `--fault ingest-kill --outage 5`, holds were up to 3.4 s late, and the run was not sustained. Faults give each node its own JVM, so the workers' compilers took 2.6 cores
+instead of 0.3, and steps were up to 0.3 s late before the kill. They were 0.2 to 0.8 s late during the outage and the next 10 s, and the seconds came later. The control path stayed below 135 ms throughout, so the wait is for rows or for the workers' loops.

@@ -127,6 +127,33 @@ Stack samples of a worker's event loop, at 450,000 events/s, show where the rest
 All of it runs on the one thread that the input needs too. At the full rate that thread then took 3 to 5 s to catch up, and the heaviest stages fell further behind at first, because stages share it equally.
 What remains to try: creating the engines during the phase COMPILING, encoding a paused shard's tables on another thread, and giving the thread to the stage with the oldest step.
 
+## No regression, and where 3.4 s go
+
+Two runs of 4.1 and 6.4 s had left a regression against `25aab069` open. The releases then ran alternately on an idle 32-core AMD EPYC virtual machine, with `SWITCH_COUNT` of `ReplacementDriver` set to 1 in both:
+
+    bin/sealflow bench --workload pivara --replace --warm-up 24 --duration 38 --workers 9
+
+| Release | Pause until the activation | Latest sealed window | Latest hold | Longest acknowledgement stall | Current after |
+|---|---|---|---|---|---|
+| `25aab069` | 2.2, 1.6, 1.7 s | 7.1, 5.2, 5.2 s | 8.3, 6.4, 6.2 s | 104, 76, 142 ms | Not within 19 s; 12 s; 10 s |
+| `a319e4d6` and later fixes | 2.0, 1.4, 2.0 s | 3.4, 3.4, 3.5 s | 4.5, 4.3, 4.5 s | 31, 32, 43 ms | 8, 6, 8 s |
+
+All six runs were verified. **The target of 2 s is still missed.** In the first two runs of the second row, Flight Recorder sampled one process, which holds the three workers of a zone:
+
+| Seconds from the pause | The event loops' work | Detail |
+|---|---|---|
+| 0 to 0.6 or 0.9 | The last step, and the first final checkpoints | The drain ends when the step has passed all stages, which share the thread with those checkpoints |
+| Until 1.4 or 2.0 | Final checkpoints | Three quarters of their samples encode tables, including those that the successor takes in memory |
+| The next 0.9 | Restores | Nearly half of their samples evict tables. Creating engines is at most a tenth. There are about 350 deoptimizations, but few interpreted samples |
+| The next 1.0 | Rows, with few steps | Collections take 13 to 20% of the time, against 2% before the switch |
+| Then | Replay | The hot methods are those of the steady state. The loops yield 1.5 times the samples that they did before the switch, so a backlog of 3 s takes about 6 s |
+
+So no part dominates: the workers take no input for about 2.6 s, and the first step after that needs most of a second on threads that all stages share. Without the checkpoint alone, the figure would be about 2.4 s.
+The target needs both the checkpoint and the restore off the path, which means keeping unchanged stages running across versions, or activating before the checkpoint of a table that is handed over in memory.
+The latter leaves the new version without a durable start until then. Neither was built.
+
+Creating the engines during COMPILING, which was planned above, would gain less than 0.1 s. Why a restore evicts was not examined; avoiding it would gain up to 0.4 s.
+
 ## A version that cannot restore
 
 | Option | Result |

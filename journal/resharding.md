@@ -2,7 +2,7 @@
 
 A change of a shard count was a [replacement](replacement.md): all stages drained to one barrier, which waited until no shard had a backlog.
 So it failed when it was needed. Under overload the switch was cancelled, or paused all output for 81 s.
-[Resharding](../docs/resharding.md) describes the result.
+[Resharding](../docs/replacement.md#resharding) describes the result.
 
 ## Decisions
 

@@ -52,4 +52,7 @@ with an administrator's credential. The output was verified.
 | Five restarts of workers | 41 ms | 0.90 s |
 | `--finish` | 20 ms | 0.29 s |
 
-Not measured: an idle machine, separate machines, where the handover should matter most, and restricted producers, whose rolls pause for three commits.
+On an idle 32-core machine, nine processes were upgraded to that build in 63 s, under `bench --cluster --duration 70 --time-scale 3600` with `main` at 2M events/s. In this one verified run,
+the longest stall of acknowledgements was 43 ms, and that of outputs 0.43 s. `--finish` followed the load.
+
+Not measured: separate machines, where the handover should matter most, and restricted producers, whose rolls pause for three commits.

@@ -16,7 +16,7 @@ to a factor of two. Each row is one run, and every output was verified.
 | Ten [failovers](#failover) of the sequencer, each under 1 s | Met: 0.50 to 0.90 s. A new controller leader takes 0.30 to 0.48 s |
 | [A real hour](#a-real-hour) | Met on 15 machines, with at most 721 MiB of memory and 433 MiB of disk. The hour closes in 0.57 s. The run's output p99 is **missed**: 1.07 s against 1 s |
 
-The commands are those of [Benchmarks](../docs/benchmarks.md#several-machines), with the options given below.
+The commands are those of [Benchmarks](../docs/bench.md#several-machines), with the options given below.
 "Cores" is the CPU time of the node processes, and "heap" the peak sum of their used heaps. The latency of
 an acknowledgement includes the wait for the producer's next batch. [Sizing](../docs/sizing.md) derives a cluster's size from these runs.
 
@@ -217,3 +217,59 @@ The cards were filled until about second 515. One server was destroyed at second
 | Longest lateness | 0.64 s during the fill, 2.3 s at its end, and 2.85 s while the lost replicas were copied |
 
 The lost replicas were first rebuilt on the other machines of their zone, and moved back from about second 700. One of those machines had no space for a further copy, refused it, and reported a full journal meanwhile. Its error blamed the largest sink, not the copy.
+
+## 500 machines
+
+**Question.** Does the latency still follow the slowest ingest machine of a wide zone, and does the leader survive thousands of openings at once? No more than 500 machines were available, so this is
+the layout of the run on 1,000 machines at half its width, with the same load on each machine. One run at `125aedde`: 3 controllers, 255 ingest nodes, 225 workers, 17 clients and 75 shards.
+
+    OPTIONS="--cluster cluster.yaml --rate 35000000 --producers 2100 --merchants 5250000 --warm-up 110 --duration 60 --seed 305"
+    sealflow bench produce $OPTIONS --batch-interval 100ms --clients 3 --start-time $START --slice $I/16
+
+Five ingest machines and five workers of one zone were cut off at about second 138. The hosts withheld more CPU than in earlier runs: a quarter or more on a tenth of the machines, and up to 64%.
+
+| | |
+|---|---|
+| Events | 4.99 billion, all verified; the rate was sustained |
+| Openings | All 2,100 at once, without an election |
+| Seal to delivery p50, p99 | 1.08 s, **2.74 s: missed** |
+| The latest record of each window | 2.8, 1.9 and 1.4 s before the loss; 1.8, 2.7 and 2.4 s after it |
+| Acknowledgement p99; longest stall | 387 ms; 1.2 s |
+| Median ingest machine and worker machine | 52% and 40% busy; the busiest 90 to 100% |
+| The leader's event loop | 30 to 40% busy |
+| Delay of a shard's second replica just before a close | 0 to 0.16 s for the median shard; at most 0.8 s, except 5.9 s once for a shard that had lost a replica |
+
+- **No backlog remains,** although some ingest machines were as slow as those that caused the 41 s. The delay arises within each close.
+- **The warm-up was up to 20 s late.** The machines compiled, and a round's fixed cost kept the median ingest loop 45% busy at a fifth of the rate. Workers copied 78 checkpoints, and the leader moved 15 replicas. All were current by second 80.
+
+**Next question.** Windows took 0.4 to 0.6 s on 267 machines with as many records for each shard. Has the close itself become slower since 25aab069? Ten shards with the same load answer that, with both builds on the same machines.
+
+## 25aab069 against 125aedde on 72 machines
+
+3 controllers, 36 ingest nodes, 30 workers and 3 clients; three alternating runs of each build, all verified and sustained.
+
+    OPTIONS="--cluster cluster.yaml --rate 4700000 --producers 280 --merchants 700000 --warm-up 70 --duration 40"
+    sealflow bench produce $OPTIONS --batch-interval 100ms --clients 3 --start-time $START --slice $I/2
+
+| | 25aab069 | 125aedde |
+|---|---|---|
+| Seal to delivery p50 | 185 to 194 ms | 218 to 226 ms |
+| Seal to delivery p99 | 277 to 391 ms | 396 to 460 ms |
+| Acknowledgement p99 | 129 to 135 ms | 134 to 138 ms |
+| Ingest cores | 3.5 to 3.6 | **4.5 to 5.0** |
+| Worker cores | 3.5 to 3.7 | **4.3 to 4.5** |
+
+**The close has not become much slower,** and no step of the one worker that was inspected took more than 150 ms. So the 2.7 s on 500 machines come from the width or from the hosts' withheld CPU, since a window waits for the slowest of 75 shards. No run has separated those two.
+
+**The CPU has regressed by 20 to 32%** in this layout, where each node is lightly loaded and still compiles. A further run of each build under a profiler gave:
+
+| For one node | 25aab069 | 74ce0c7d |
+|---|---|---|
+| Ingest: syncs a second | 57 | 160 |
+| Ingest: TCP segments in and out a second | 2,330 and 4,910 | 2,960 and 5,610 |
+| Ingest: samples of all nodes | 53,000 | 60,600. Of the increase, 2,200 are wake-ups, 1,400 syncs, 1,100 writes and 600 compilation |
+| Worker: samples of all nodes | 48,500 | 52,900. Of the increase, 1,800 are compilation and 1,600 `SlotStore.copyToSnapshot` |
+
+**Wrong guess: the client's shorter linger causes the syncs.** The commit "Let infrequent batches of a client wait for each other" let batches wait for 15% of their period, up to 7.5 ms, instead of 1.5 ms.
+It reduced the syncs of a simulated client, but left 165 and 166 a second here, against 167 without it, and was reverted. The other candidates are untried: a client's [further loops](client-loops.md), which flush separately,
+and the [group commit](group-commit.md), which does not wait for senders with a period above 25 ms.

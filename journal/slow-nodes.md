@@ -53,7 +53,7 @@ A cold process has never kept up, and one that catches up gains. Only when all t
 4. **Does a slow disk or link behave as in the simulator,** where TCP has no queue of its own?
 5. **Is 20M events/s stable when each node has its own disk?** On one machine, all share one; see [overload](overload.md).
 
-The smallest cluster for 2 to 4 has 24 one-core machines: 3 controllers, 12 ingest nodes, 6 workers and 3 for the [distributed benchmark](../docs/benchmarks.md#several-machines), with `main` at 2M events/s and `--time-scale 3600`.
+The smallest cluster for 2 to 4 has 24 one-core machines: 3 controllers, 12 ingest nodes, 6 workers and 3 for the [distributed benchmark](../docs/bench.md#several-machines), with `main` at 2M events/s and `--time-scale 3600`.
 Slow one ingest node of each zone in turn by busy loops, by 20 IOPS and by 10 Mbit/s, and read `output_stall_ms_by_second`. Question 1 needs more than 16 ingest nodes in a zone, where rounds begin to grow: about 120 machines with 32 in each.
 
 ## On separate machines

@@ -7,7 +7,7 @@ words. Only the same plan, with the same shard count, could read it. A replaceme
 
 ## Key groups or hash ranges
 
-The design proposed a fixed number of key groups, with one section for each component and group, and lanes as runs of groups.
+The first proposal was a fixed number of key groups, with one section for each component and group, and lanes as runs of groups.
 
 | Option | Result |
 |---|---|

@@ -96,7 +96,7 @@ What remains is the number of dense feeds, which the plan decides.
 
 ## Final runs
 
-[The manual](../docs/benchmarks.md#recovery-of-pivara-at-2m-eventss) has the verified run of `36f4750d`, with the seed 152. The power loss, in order, one run each:
+[The manual](../docs/benchmarks.md) has the verified run of `36f4750d`, with the seed 152. The power loss, in order, one run each:
 
 | Commit | Load average | Outputs after the restart |
 |---|---|---|

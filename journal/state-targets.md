@@ -60,3 +60,29 @@ Sharing the table made that no easier, because it shrank the state by which the 
 
 A `deduplicate` with a `ttl` got 60 million random keys in 20 periods, on three workers of 256 MiB. From the third twentieth of the run on, a worker's disk stayed between 220 and 335 MB, and its anonymous memory between 416 and 440 MB.
 The sweep took 23% of the samples, and the rows themselves 14%. A third of the sweep tested each stored key against the cache, and now prefetches; that was not measured again. Another third wrote tombstones.
+
+## State that fits in memory
+
+These are the workers' cores in three alternating runs on an idle machine of 32 cores, with `--warm-up 16 --duration 14`. The three workloads ran side by side on separate cores, and all were verified and sustained.
+
+| | Release `25aab069` | `4ad474e7` |
+|---|---|---|
+| `main` | 0.89, 0.71, 0.72 | **0.87, 0.84, 0.91** |
+| `sequence` | 0.57, 0.45, 0.48 | **0.56, 0.56, 0.61** |
+| `velocity` at 1M events/s | 5.93, 4.90, 5.00 | 5.01, 5.06, 5.17 |
+
+The target is missed: the medians are 22%, 16% and 1% higher, although the ranges overlap. The clients, which have no state, also took 20% more, so a part may be the host's noise.
+An [earlier profile](cpu.md#after-group-commits-and-parallel-collections) of `main` attributes 0.04 of its 0.1 further cores to `SlotStore.preserveSlots`. From a table's first checkpoint on, that writes one byte of `CacheFlags` for each row,
+at a random address, so that later checkpoints can omit idle partitions. No profile explains the rest, and `sequence` has none. Keeping those bits in the slot's own words would save that cache miss, and is untried.
+
+## Other pipelines in 256 MiB
+
+Each ran on three workers with one shard, from a pipe of random keys of 64 characters, followed by a million repeats. One worker was killed and restarted at 1 GiB of runs. These are single runs on four cores of a busy machine.
+The sums of the output equalled those that the generator computed. The size of these states in a heap was not measured.
+
+| Component | Keys | Most runs on disk | Duration |
+|---|---|---|---|
+| `deduplicate` | 20 million | 1.5 GiB | 150 s |
+| Interval `join`, on a file system in memory | 16 million | 1.8 GiB | 185 s |
+| Rolling `aggregate`, on such a file system | 16 million | 1.7 GiB | 195 s, after [a fix](bug-long-step-counts-as-stall.md) |
+| Map slots of 16 partitions | 14 million | 2.3 GiB | 790 s, after [two fixes](bug-deleted-files-fill-disk.md) |

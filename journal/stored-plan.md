@@ -22,7 +22,7 @@ which checkpoints name.
 ## Released deployments
 
 `migration` runs today's loader, analyzer and planner under `RuleVersion.V1`. A frozen copy of the three would have been 10,000 lines. The
-risk is a rule change that forgets `V1`, so `ReleasedBundlesTest` compares 769 plans that c5113af made: random pipelines and the analysis cases.
+risk is a rule change that forgets `V1`, so `LegacyBundlesTest` compares 769 plans that c5113af made: random pipelines and the analysis cases.
 
 ## The fixtures
 

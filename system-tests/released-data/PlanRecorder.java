@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Records the plans of release c5113af for ReleasedBundlesTest. Run it as a source file on the jars
+ * Records the plans of release c5113af for LegacyBundlesTest. Run it as a source file on the jars
  * of that release. Arguments: the output file, then pipeline files without tables. It skips those
  * that the release refuses.
  */

@@ -58,7 +58,7 @@ final class ConfluenceRule {
   private Optional<String> findViolation(Component.Threshold threshold) {
     String stream = threshold.getInputs().getFirst().stream();
     return pipeline.rules() == RuleVersion.V1
-        ? new ReleasedThresholdRule(threshold, () -> getNonNegativeFields().getFields(stream))
+        ? new LegacyThresholdRule(threshold, () -> getNonNegativeFields().getFields(stream))
             .findViolation()
         : new MonotoneThresholdRule(threshold, getRanges().getRanges(stream)).findViolation();
   }

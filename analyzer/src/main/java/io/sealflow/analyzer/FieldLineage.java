@@ -2,13 +2,13 @@ package io.sealflow.analyzer;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Durations;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SlidingWindow;
-import io.sealflow.protocol.time.TimeMapping;
 import java.time.Instant;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;

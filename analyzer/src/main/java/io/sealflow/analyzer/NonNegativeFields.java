@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Proves, for {@link ReleasedThresholdRule}, that fields are never negative: by a declared {@code
+ * Proves, for {@link LegacyThresholdRule}, that fields are never negative: by a declared {@code
  * min}, or by a filter. The proof passes through built-ins that copy the field, and not through
  * custom components or computed values.
  */

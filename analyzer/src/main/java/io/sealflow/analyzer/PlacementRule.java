@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
@@ -9,7 +10,6 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.SortKey;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

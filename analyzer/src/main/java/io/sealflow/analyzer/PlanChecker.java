@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
@@ -10,7 +11,6 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.analyzer.PlacementRule.Placement;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
@@ -12,7 +13,6 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.RuleVersion;
@@ -10,7 +11,6 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

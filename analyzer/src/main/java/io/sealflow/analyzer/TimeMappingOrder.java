@@ -1,10 +1,10 @@
 package io.sealflow.analyzer;
 
-import io.sealflow.protocol.time.TimeMapping;
-import io.sealflow.protocol.time.TimeMapping.Rounding;
-import io.sealflow.protocol.time.TimeMapping.Shift;
-import io.sealflow.protocol.time.TimeMapping.Step;
-import io.sealflow.protocol.time.TimeMapping.ZonedRounding;
+import io.sealflow.columnar.time.TimeMapping;
+import io.sealflow.columnar.time.TimeMapping.Rounding;
+import io.sealflow.columnar.time.TimeMapping.Shift;
+import io.sealflow.columnar.time.TimeMapping.Step;
+import io.sealflow.columnar.time.TimeMapping.ZonedRounding;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -1,6 +1,7 @@
 package io.sealflow.analyzer;
 
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Release;
@@ -8,7 +9,6 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.SealTerm.TimeField;
 import io.sealflow.model.SlidingWindow;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

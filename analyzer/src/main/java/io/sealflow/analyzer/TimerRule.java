@@ -1,5 +1,6 @@
 package io.sealflow.analyzer;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
@@ -8,7 +9,6 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,7 +2,7 @@ package io.sealflow.analyzer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.columnar.time.TimeMapping;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

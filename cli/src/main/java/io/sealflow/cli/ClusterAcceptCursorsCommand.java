@@ -16,7 +16,7 @@ final class ClusterAcceptCursorsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (SealflowClient client = options.connect()) {
-      client.getAdminClient().acceptReleasedCursors().join();
+      client.getAdminClient().acceptLegacyCursors().join();
     }
     return ExitStatus.SUCCESS;
   }

@@ -4,7 +4,7 @@ import io.sealflow.client.AdminClient;
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.engine.PipelineCompiler;
-import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.LegacyBundles;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.RetentionChanges;
@@ -104,7 +104,7 @@ final class DeployCommand implements Callable<Integer> {
     if (deployment == null) {
       return false;
     }
-    Bundle deployed = ReleasedBundles.addMissingPlan(admin.downloadBundle(deployment).join());
+    Bundle deployed = LegacyBundles.addMissingPlan(admin.downloadBundle(deployment).join());
     Bundle running =
         CheckedChange.getRunningBundle(new ReplacementClient(client).getStatus().join(), deployed);
     boolean isEqual = RetentionChanges.areEqualApartFromRetention(running, bundle);

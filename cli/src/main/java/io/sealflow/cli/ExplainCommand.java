@@ -6,7 +6,7 @@ import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.api.Schema;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
-import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.LegacyBundles;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
@@ -67,7 +67,7 @@ final class ExplainCommand implements Callable<Integer> {
       ClusterStatus status = admin.getStatus().join();
       Deployment deployment = status.requireDeployment();
       Analysis analysis =
-          Bundles.analyze(ReleasedBundles.addMissingPlan(admin.downloadBundle(deployment).join()));
+          Bundles.analyze(LegacyBundles.addMissingPlan(admin.downloadBundle(deployment).join()));
       List<SealTerm> terms = findAwaitedTerms(analysis);
       if (terms.isEmpty()) {
         output.printf("%s waits for no seal.%n", name);

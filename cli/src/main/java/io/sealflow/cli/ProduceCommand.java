@@ -9,7 +9,7 @@ import io.sealflow.cli.run.InputSender.LastRecord;
 import io.sealflow.cli.run.RejectionFile;
 import io.sealflow.cli.run.RepeatableSender;
 import io.sealflow.client.AdminClient;
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
@@ -17,6 +17,7 @@ import io.sealflow.gateway.RetryGuard;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import io.sealflow.protocol.topology.SealSpec;
@@ -78,6 +79,12 @@ final class ProduceCommand implements Callable<Integer> {
   private boolean acceptsUnknownFiles;
 
   @Option(
+      names = "--skip-lost-events",
+      description =
+          "After a restore: accept a --first-sequence that skips numbers, whose events the restore may have lost.")
+  private boolean skipsLostEvents;
+
+  @Option(
       names = "--max-lateness",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -110,8 +117,9 @@ final class ProduceCommand implements Callable<Integer> {
     try (SealflowClient client = clusterOptions.connect()) {
       AdminClient admin = client.getAdminClient();
       ProducerOptions options = createOptions(admin, selector);
-      try (Producer producer = client.openProducer(options).join();
+      try (ConnectorProducer producer = client.openProducer(options, SessionStart.OPENING).join();
           RejectionFile rejections = new RejectionFile(rejectedPath)) {
+        checkLostEvents(producer);
         Long sealTime =
             sealBefore == null ? null : SealKeys.parseTime(producer.getSource(), sealBefore);
         InputNumbering numbering =
@@ -157,6 +165,21 @@ final class ProduceCommand implements Callable<Integer> {
     return ExitStatus.SUCCESS;
   }
 
+  /** A skipped sequence number cannot be used later, so lost events must be sent first. */
+  private void checkLostEvents(ConnectorProducer producer) {
+    if (!producer.isResendDue() || skipsLostEvents) {
+      return;
+    }
+    long nextSequence = producer.getLastSavedSequence() + 1;
+    String loss =
+        "the cluster has been restored from its archive, and lacks the events of this producer from the sequence number %d on, if it has sent any"
+            .formatted(nextSequence);
+    if (firstSequence != null && firstSequence > nextSequence) {
+      throw new IllegalArgumentException(loss + ". Send those first, or pass --skip-lost-events");
+    }
+    spec.commandLine().getErr().println("Note: " + loss + ".");
+  }
+
   /** The file to which this command appends its rejections is no input, even if a glob names it. */
   private List<Path> listFiles() throws IOException {
     List<Path> files = new ArrayList<>();
@@ -184,7 +207,10 @@ final class ProduceCommand implements Callable<Integer> {
 
   /** The lines that the files have gained since an interruption then form a second input. */
   private void finishInterruptedInput(
-      InputSelector selector, InputNumbering numbering, Producer producer, InputSender sender)
+      InputSelector selector,
+      InputNumbering numbering,
+      ConnectorProducer producer,
+      InputSender sender)
       throws IOException {
     Input interrupted = isNewInput || firstSequence != null ? null : numbering.findResumableInput();
     if (interrupted == null
@@ -221,7 +247,7 @@ final class ProduceCommand implements Callable<Integer> {
       Input input,
       InputSelection selection,
       List<LastRecord> lastRecords,
-      Producer producer) {
+      ConnectorProducer producer) {
     long nextSequence = producer.getLastSavedSequence() + 1;
     numbering.recordEndSequence(input, nextSequence);
     numbering.recordFiles(input, selection, lastRecords, nextSequence);
@@ -229,7 +255,8 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   private InputSelection selectLines(
-      InputSelector selector, InputNumbering numbering, Producer producer) throws IOException {
+      InputSelector selector, InputNumbering numbering, ConnectorProducer producer)
+      throws IOException {
     InputSelection all = selector.selectAll();
     if (isNewInput) {
       return all;
@@ -280,7 +307,10 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   private Input beginInput(
-      InputNumbering numbering, InputSelection selection, long sequence, Producer producer) {
+      InputNumbering numbering,
+      InputSelection selection,
+      long sequence,
+      ConnectorProducer producer) {
     SealSpec seal = producer.getSource().seal();
     if (maxLateness != null && (seal == null || !seal.isTimed())) {
       throw new IllegalArgumentException(
@@ -320,7 +350,7 @@ final class ProduceCommand implements Callable<Integer> {
   /** Only {@code --first-sequence} can give a line the number of another event. */
   private List<LastRecord> sendGuardedInput(
       InputSelection selection,
-      Producer producer,
+      ConnectorProducer producer,
       Input input,
       InputSender sender,
       InputNumbering numbering,
@@ -338,7 +368,7 @@ final class ProduceCommand implements Callable<Integer> {
 
   private List<LastRecord> sendInput(
       InputSelection selection,
-      Producer producer,
+      ConnectorProducer producer,
       Input input,
       InputSender sender,
       boolean isGuarded)

@@ -26,7 +26,7 @@ import io.sealflow.protocol.control.ProducerRequests;
 import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.StallRequests;
 import io.sealflow.protocol.control.StorageRequests;
-import io.sealflow.protocol.control.SubscriptionRequests.AcceptReleasedCursors;
+import io.sealflow.protocol.control.SubscriptionRequests.AcceptLegacyCursors;
 import io.sealflow.protocol.control.SubscriptionRequests.DeleteSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetLastDeletion;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
@@ -165,7 +165,8 @@ public final class AdminClient {
    * Waits until the pipeline has processed every committed event and every step that the committed
    * marks allow, and has committed all resulting output. Returns the end of every output log. Fails
    * with CONFLICT if alarms have stopped a shard. Producers must have stopped sending. A source
-   * that seals itself never stops, so its steps after this call are not awaited.
+   * that seals itself never stops, so its steps after this call are not awaited. Nor are events
+   * that a shard leaves in its logs until a further seal, because they can cause no output.
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
     DrainCheck drain = new DrainCheck();
@@ -403,8 +404,8 @@ public final class AdminClient {
   }
 
   /** Lets the cursors of release 0.1.0 continue. One from before a restore would skip records. */
-  public CompletableFuture<Done> acceptReleasedCursors() {
-    return sendCall(new AcceptReleasedCursors());
+  public CompletableFuture<Done> acceptLegacyCursors() {
+    return sendCall(new AcceptLegacyCursors());
   }
 
   /** Completes once a restore point covers everything that was acknowledged or committed before. */

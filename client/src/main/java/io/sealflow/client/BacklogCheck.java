@@ -195,6 +195,7 @@ final class BacklogCheck {
                         ShardStatus.GroupOffsets.getMinOffset(replica.inputs(), end.getKey())))
             .sum();
     return Math.min(replica.appliedStep(), requiredStep)
+        + (replica.appliedStep() < requiredStep ? replica.stepSliceCount() : 0)
         + inputProgress
         + replica.rebuildProgress()
         + replica.outputs().stream().mapToLong(LogPosition::offset).sum();

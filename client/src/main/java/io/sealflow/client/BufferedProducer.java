@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The callers' side of a {@link ProducerSession}. */
-final class BufferedProducer implements Producer {
+final class BufferedProducer implements ConnectorProducer {
   private final EventLoop loop;
   private final Source source;
   private final Source sentSource;

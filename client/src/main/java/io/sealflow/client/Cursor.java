@@ -1,7 +1,7 @@
 package io.sealflow.client;
 
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.RecordCodec;
@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cursor {
   private static final int FORMAT_VERSION = 2;
-  private static final int RELEASED_FORMAT_VERSION = 1;
+  private static final int LEGACY_FORMAT_VERSION = 1;
   private static final RecordCodec<Encoded> CODEC = RecordCodec.of(Encoded.class);
-  private static final RecordCodec<Released> RELEASED_CODEC = RecordCodec.of(Released.class);
+  private static final RecordCodec<Legacy> LEGACY_CODEC = RecordCodec.of(Legacy.class);
 
   private record Encoded(
       int version,
@@ -30,8 +30,7 @@ public final class Cursor {
       long checksum) {}
 
   /** The layout of release c5113af, which identifies no history. */
-  private record Released(
-      int version, long sinkId, long[] offsets, int[] rowCounts, long checksum) {}
+  private record Legacy(int version, long sinkId, long[] offsets, int[] rowCounts, long checksum) {}
 
   private final long sinkId;
   private final HistoryPosition history;
@@ -61,7 +60,7 @@ public final class Cursor {
       cursor =
           switch (version) {
             case FORMAT_VERSION -> decode(bytes);
-            case RELEASED_FORMAT_VERSION -> decodeReleased(bytes);
+            case LEGACY_FORMAT_VERSION -> decodeLegacy(bytes);
             default ->
                 throw createInvalidError(
                     text, "it is damaged, or has the unknown format version " + version);
@@ -84,11 +83,11 @@ public final class Cursor {
     return computeChecksum(cursor.encode(0)) == encoded.checksum ? cursor : null;
   }
 
-  private static @Nullable Cursor decodeReleased(byte[] bytes) {
-    Released encoded = RELEASED_CODEC.decode(bytes);
-    Released unchecked =
-        new Released(encoded.version, encoded.sinkId, encoded.offsets, encoded.rowCounts, 0);
-    if (computeChecksum(RELEASED_CODEC.encode(unchecked)) != encoded.checksum
+  private static @Nullable Cursor decodeLegacy(byte[] bytes) {
+    Legacy encoded = LEGACY_CODEC.decode(bytes);
+    Legacy unchecked =
+        new Legacy(encoded.version, encoded.sinkId, encoded.offsets, encoded.rowCounts, 0);
+    if (computeChecksum(LEGACY_CODEC.encode(unchecked)) != encoded.checksum
         || encoded.offsets.length != encoded.rowCounts.length) {
       return null;
     }

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from rounds of status queries whether a pipeline has drained. In one round, two replicas
- * of every shard must have processed all their inputs and steps. The answers of a round are not
- * simultaneous, so a later round must find the same log ends; this also covers cycles.
+ * of every shard must have processed all their steps, and all input that they do not defer to a
+ * later step. The answers of a round are not simultaneous, so a later round must find the same log
+ * ends; this also covers cycles.
  */
 final class DrainCheck {
 
@@ -105,8 +106,12 @@ final class DrainCheck {
               .orElse(0);
       long drainedCount =
           getRunningReplicas(topology, placement, nodes).stream()
-              .filter(status -> status.appliedStep() >= lastStep && !status.hasPendingWork())
-              .filter(status -> hasReadInputs(topology, placement, status.inputs(), ends))
+              .filter(status -> status.appliedStep() >= lastStep)
+              .filter(
+                  status ->
+                      status.isDeferringInput()
+                          || (!status.hasPendingWork()
+                              && hasReadInputs(topology, placement, status.inputs(), ends)))
               .count();
       if (drainedCount < 2 && reason == null) {
         reason = describePendingShard(topology, placement);

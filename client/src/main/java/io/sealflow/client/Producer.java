@@ -2,7 +2,6 @@ package io.sealflow.client;
 
 import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
@@ -11,7 +10,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +42,6 @@ public interface Producer extends AutoCloseable {
   /** Returns the random id under which the controllers know this session. */
   long getSessionId();
 
-  /** Returns the token with which HTTP requests can continue this session. */
-  SessionToken getSessionToken();
-
   /** Returns null unless the ingest nodes gave no credit at the last commit or periodic check. */
   @Nullable Backpressure findBackpressure();
 
@@ -54,22 +49,10 @@ public interface Producer extends AutoCloseable {
   long getLastSavedSequence();
 
   /**
-   * Returns whether the cluster has been restored from its archive, and this name has saved nothing
-   * since. Events after {@link #getLastSavedSequence} may then have been acknowledged and lost.
-   */
-  boolean isResendDue();
-
-  /**
    * Returns whether an event is known to be saved under each number from {@code firstSequence} to
    * {@code lastSequence}: none is refused, unused, or too old to tell.
    */
   boolean isRangeSaved(long firstSequence, long lastSequence);
-
-  /**
-   * Returns a test of whether a parsed batch has a row with the checksum of the event that is saved
-   * under {@code sequence}. Returns null unless that event has a checksum of its own.
-   */
-  @Nullable Predicate<Batch> findEventMatcher(long sequence);
 
   /** Returns the first sequence number after those that clients of earlier releases have used. */
   long getLegacySequenceCount();

@@ -34,7 +34,7 @@ final class ProducerLoops {
     ownProducers = client.createProducers(replayMemory, callbacks);
   }
 
-  CompletableFuture<Producer> openProducer(ProducerOptions options, SessionStart start) {
+  CompletableFuture<ConnectorProducer> openProducer(ProducerOptions options, SessionStart start) {
     if (clientFactory == null
         || MAX_FURTHER_LOOP_COUNT == 0
         || ownProducers.getProducerCount() < MAX_OWN_PRODUCER_COUNT) {

@@ -63,8 +63,8 @@ final class Producers {
    * Joins the source's producer set, fences and recovers any earlier session of the same name, and
    * starts a new one.
    */
-  CompletableFuture<Producer> open(ProducerOptions options, SessionStart start) {
-    CompletableFuture<Producer> future = new CompletableFuture<>();
+  CompletableFuture<ConnectorProducer> open(ProducerOptions options, SessionStart start) {
+    CompletableFuture<ConnectorProducer> future = new CompletableFuture<>();
     openings.add(new Opening(options, start, future));
     return future;
   }
@@ -107,12 +107,13 @@ final class Producers {
   private final class Opening implements LogWriter.Listener {
     private final ProducerOptions options;
     private final LogRequests.JoinSource request;
-    private final CompletableFuture<Producer> future;
+    private final CompletableFuture<ConnectorProducer> future;
     private final QuorumWriter writer;
     private final EventLoop.Timer timeout;
     private @Nullable ProducerSession session;
 
-    Opening(ProducerOptions options, SessionStart start, CompletableFuture<Producer> future) {
+    Opening(
+        ProducerOptions options, SessionStart start, CompletableFuture<ConnectorProducer> future) {
       this.options = options;
       this.future = future;
       request =

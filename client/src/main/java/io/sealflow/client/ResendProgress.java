@@ -16,7 +16,8 @@ final class ResendProgress {
   private final ProducerOptions options;
   private final SealMap initialMarks;
   private final long initialSequence;
-  private volatile boolean isResending;
+  private final boolean wasResendDue;
+  private boolean isResending;
 
   /** The first request whose events are all later than the restore. */
   private @Nullable ProducerRequest firstNewRequest;
@@ -26,6 +27,7 @@ final class ResendProgress {
     this.options = options;
     initialMarks = writer.getCommittedState().marks();
     initialSequence = writer.getCommittedState().lastSequence();
+    wasResendDue = writer.wasResendDue();
     isResending = writer.getRestoreMillis() != 0;
   }
 
@@ -35,7 +37,7 @@ final class ResendProgress {
 
   /** Returns whether nothing has been resent up to {@code state}. May be called from any thread. */
   boolean isResendDue(ProducerState state) {
-    return isResending && state.lastSequence() == initialSequence;
+    return wasResendDue && state.lastSequence() == initialSequence;
   }
 
   /** A time in the future is an outlier, which may be among the lost events. */

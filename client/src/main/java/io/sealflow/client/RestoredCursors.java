@@ -4,7 +4,6 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
-import io.sealflow.protocol.metadata.RecordKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,17 +15,14 @@ final class RestoredCursors {
   private RestoredCursors() {}
 
   /**
-   * Returns {@code cursor} within the logs that every restore since {@code first} has kept. Throws
+   * Returns {@code cursor} within the logs that each of {@code restores} has kept. Throws
    * INVALID_CURSOR if it has passed a record that one of them has lost.
    */
   static Cursor requireRestored(
-      ClusterMetadata metadata, ArchiveRestore first, SinkLogs sink, Cursor cursor) {
+      ClusterMetadata metadata, List<ArchiveRestore> restores, SinkLogs sink, Cursor cursor) {
     Cursor restored = cursor;
-    for (ArchiveRestore restore :
-        metadata.getRecords(RecordKey.Kind.ARCHIVE_RESTORE, ArchiveRestore.class)) {
-      if (restore.generation() >= first.generation()) {
-        restored = limitCursor(restore, sink, restored);
-      }
+    for (ArchiveRestore restore : restores) {
+      restored = limitCursor(restore, sink, restored);
     }
     if (!hasPassedRecords(cursor, restored)) {
       return restored;
@@ -36,7 +32,8 @@ final class RestoredCursors {
         ConsumerException.Code.INVALID_CURSOR,
         ("the cursor %s of the sink '%s' is beyond the restore point of %s, from which the cluster"
                 + " was restored. Continue from the cursor %s; records after it may repeat")
-            .formatted(cursor, sink.name(), Instant.ofEpochMilli(first.pointMillis()), offered),
+            .formatted(
+                cursor, sink.name(), Instant.ofEpochMilli(restores.get(0).pointMillis()), offered),
         offered);
   }
 

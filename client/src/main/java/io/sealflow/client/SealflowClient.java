@@ -181,23 +181,27 @@ public final class SealflowClient implements AutoCloseable {
    * Joins the source's producer set, and starts a session that fences all earlier ones of its name.
    */
   public CompletableFuture<Producer> openProducer(ProducerOptions options) {
-    return openProducer(options, SessionStart.OPENING);
+    return producerOpenings.trackResult(
+        startSession(options, SessionStart.OPENING).thenApply(Producer.class::cast));
   }
 
   /**
    * As {@link #openProducer(ProducerOptions)}, for gateways and connectors. Fails with {@code
    * PRODUCER_FENCED}, and fences nothing, if {@code start} names an outdated epoch.
    */
-  public CompletableFuture<Producer> openProducer(ProducerOptions options, SessionStart start) {
-    return producerOpenings.trackResult(
-        CompletableFuture.completedFuture(options)
-            .thenComposeAsync(
-                unused ->
-                    getService(
-                            ProducerLoops.class,
-                            () -> new ProducerLoops(this, furtherClientFactory))
-                        .openProducer(options, start),
-                loop));
+  public CompletableFuture<ConnectorProducer> openProducer(
+      ProducerOptions options, SessionStart start) {
+    return producerOpenings.trackResult(startSession(options, start));
+  }
+
+  private CompletableFuture<ConnectorProducer> startSession(
+      ProducerOptions options, SessionStart start) {
+    return CompletableFuture.completedFuture(options)
+        .thenComposeAsync(
+            unused ->
+                getService(ProducerLoops.class, () -> new ProducerLoops(this, furtherClientFactory))
+                    .openProducer(options, start),
+            loop);
   }
 
   /** Opens a consumer, as {@link SinkConsumers#open} describes. */

@@ -209,12 +209,13 @@ public final class SinkConsumers {
         .thenApply(
             valid -> {
               SinkLogs logs = resolveSink(options).getLogsOf(valid);
+              int generation = ArchiveRestore.getGeneration(metadata);
               SinkFetcher fetcher =
                   new SinkFetcher(
                       loop,
                       feeds,
                       metadata,
-                      () -> isHistoryLost,
+                      () -> isHistoryLost || ArchiveRestore.getGeneration(metadata) != generation,
                       logs,
                       valid,
                       options.cursor() == null && committer == null);
@@ -280,13 +281,10 @@ public final class SinkConsumers {
       return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
     }
     HistoryPosition history = cursor.getHistory();
-    ArchiveRestore restore =
-        history.equals(HistoryPosition.UNKNOWN)
-            ? null
-            : ArchiveRestore.findFirstAfter(metadata, history.timeline());
-    if (restore != null) {
+    List<ArchiveRestore> restores = ArchiveRestore.listSince(metadata, history);
+    if (!restores.isEmpty()) {
       return compareSuffixes(
-          options, RestoredCursors.requireRestored(metadata, restore, logs, cursor));
+          options, RestoredCursors.requireRestored(metadata, restores, logs, cursor));
     }
     boolean isKnown =
         history.equals(HistoryPosition.UNKNOWN)
@@ -373,12 +371,15 @@ public final class SinkConsumers {
   /** Detects a restore of the cluster while this client stays connected. */
   private void monitorHistory() {
     HistoryPosition latest = HistoryPosition.getLatest(metadata);
+    // A restored cluster's first metadata may precede the timeline that the restore starts.
+    boolean hasTimeline =
+        !latest.equals(HistoryPosition.UNKNOWN)
+            && ArchiveRestore.listSince(metadata, latest).isEmpty();
     var unused =
         checkHistory(latest, HISTORY_CHECK_PERIOD)
             .whenComplete(
                 (isContained, failure) -> {
-                  isHistoryLost =
-                      failure == null && !isContained && !latest.equals(HistoryPosition.UNKNOWN);
+                  isHistoryLost = failure == null && !isContained && hasTimeline;
                   if (!isHistoryLost) {
                     loop.schedule(HISTORY_CHECK_PERIOD, this::monitorHistory);
                   }

@@ -186,6 +186,9 @@ final class SinkFetcher {
   }
 
   private void receiveChunk(LogGroup group, FeedChunk chunk) {
+    if (isHistoryLost.getAsBoolean()) {
+      return;
+    }
     if (chunk.ranges().stream()
         .anyMatch(range -> !slots.containsKey(group.getLog(range.logIndex())))) {
       addNewLogs();

@@ -5,9 +5,9 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
-import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.topology.Sink;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -123,7 +123,7 @@ record SinkLogs(
       return new ConsumerException(
           ConsumerException.Code.INVALID_CURSOR,
           "the cursor %s of the sink '%s' %s"
-              .formatted(cursor, name, ReleasedCursorAcceptance.REFUSAL));
+              .formatted(cursor, name, LegacyCursorAcceptance.REFUSAL));
     }
     return new ConsumerException(
         ConsumerException.Code.INVALID_CURSOR,

@@ -2,10 +2,10 @@ package io.sealflow.client;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.TableCodec;
 import java.time.Duration;

@@ -19,6 +19,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderNetwork;
 import io.sealflow.controller.leader.LeaderTerm;
 import io.sealflow.controller.leader.LogCloser;
+import io.sealflow.controller.poison.PoisonRecordService;
 import io.sealflow.controller.replacement.BarrierCoordinator;
 import io.sealflow.controller.replacement.ReplacementService;
 import io.sealflow.controller.replacement.ReshardingCoordinator;
@@ -34,8 +35,7 @@ import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.seal.SessionMonitor;
 import io.sealflow.controller.seal.SourceStalls;
 import io.sealflow.controller.seal.StepCommitter;
-import io.sealflow.controller.shard.PoisonRecordService;
-import io.sealflow.controller.shard.ReleasedRecordEnds;
+import io.sealflow.controller.shard.LegacyRecordEnds;
 import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.StorageAlarmService;
@@ -88,7 +88,7 @@ public final class ControllerRole implements AutoCloseable {
   private @Nullable ArchiveConfiguration archive;
   private boolean isRestoring;
   private @Nullable Supplier<Feeds> feeds;
-  private @Nullable ReleasedRecordEnds releasedEnds;
+  private @Nullable LegacyRecordEnds legacyEnds;
 
   /** Starts {@code consensus}. {@code declaredNodes} are the nodes of the cluster file. */
   public ControllerRole(
@@ -214,15 +214,16 @@ public final class ControllerRole implements AutoCloseable {
     VersionActivator activator = new VersionActivator(leader, placer, progress);
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
-    new BarrierCoordinator(leader, progress, membership.getLogCloser(), activator, shardReports);
-    new ReshardingCoordinator(leader, membership.getLogCloser(), placer);
+    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);
+    new BarrierCoordinator(
+        leader, progress, membership.getLogCloser(), activator, shardReports, hold);
+    new ReshardingCoordinator(leader, membership.getLogCloser(), placer, hold);
     new FeatureLevelService(leader)
         .runAtHighestLevel(
             () -> RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership));
     new VersionRetirer(leader, shardReports);
-    releasedEnds = new ReleasedRecordEnds(leader.getMetadata(), feeds);
-    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);
-    new Truncator(leader, shardReports, progress, releasedEnds, hold);
+    legacyEnds = new LegacyRecordEnds(leader.getMetadata(), feeds);
+    new Truncator(leader, shardReports, progress, legacyEnds, hold);
     new SubscriptionService(leader);
     new RevocationService(leader);
     new StorageAlarmService(leader);
@@ -328,7 +329,7 @@ public final class ControllerRole implements AutoCloseable {
         term.endTerm();
         term = null;
         if (!isRestoring) {
-          Objects.requireNonNull(releasedEnds).cancelScans();
+          Objects.requireNonNull(legacyEnds).cancelScans();
           agent.stopLeading();
         }
       }

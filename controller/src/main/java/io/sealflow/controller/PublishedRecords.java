@@ -28,6 +28,7 @@ final class PublishedRecords {
   private static boolean isPublished(RecordKey key) {
     return key.kind() != RecordKey.Kind.DIGEST_ARCHIVE
         && key.kind() != RecordKey.Kind.PRODUCER_OPENING
+        && key.kind() != RecordKey.Kind.RESTORED_POSITION
         && key.kind() != RecordKey.Kind.SNAPSHOT_CHUNK
         && key.kind() != RecordKey.Kind.RELEASED_LOG_ENDS;
   }

@@ -72,6 +72,33 @@ class LagProblemTest {
     assertThat(getProblems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0.96, 120", "false, 0.96, 150", "true, 0.994, 1000"})
+  void slowlyGrowingLagIsAProblemBeforeItIsLong(boolean hasSteps, double share, int secondCount) {
+    deploy(hasSteps ? List.of(0) : List.of());
+    progressShare = _ -> share;
+
+    sendForSeconds(secondCount);
+    assertThat(getProblems()).containsPattern("Shard 0 of stage 'stage' is [1-9] s behind");
+
+    progressShare = _ -> 1;
+    sendForSeconds(12);
+    assertThat(getProblems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+  void shortLagThatIsConstantOrPeriodicIsNoProblem(boolean hasSteps, boolean isConstant) {
+    deploy(hasSteps ? List.of(0) : List.of());
+    sendForSeconds(10);
+    progressShare = _ -> 1 - (isConstant ? 4.0 : Math.max(0, second % 17 - 10)) / second;
+
+    for (int index = 0; index < 300; index++) {
+      sendForSeconds(1);
+      assertThat(getProblems()).isEmpty();
+    }
+  }
+
   @Test
   void slowWorkersAreNamedIfAPeerKeepsUpEasily() {
     deploy(List.of(0));
@@ -181,6 +208,8 @@ class LagProblemTest {
         null,
         null,
         List.of(RecordEnd.ofUnknownPrefix(second)),
+        false,
+        0,
         false,
         0);
   }

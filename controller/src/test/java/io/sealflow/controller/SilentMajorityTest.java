@@ -217,7 +217,7 @@ class SilentMajorityTest {
     var gateway = cluster.connect(cluster.simulation.addClient());
     return Stream.of("http-1", "http-2", "http-3")
         .map(name -> ProducerOptions.of(SimulatedControlPlane.SOURCE, name))
-        .map(
+        .<Producer>map(
             options ->
                 cluster.waitFor(
                     gateway.openProducer(options, new SessionStart.ProxiedOpening(null))))

@@ -361,7 +361,9 @@ final class SimulatedControlPlane {
         status.cuts(),
         status.recordEnds(),
         status.isDelayingOutput(),
-        status.checkpointBytes());
+        status.checkpointBytes(),
+        status.isDeferringInput(),
+        status.stepSliceCount());
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

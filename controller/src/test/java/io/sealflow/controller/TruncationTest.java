@@ -129,7 +129,9 @@ class TruncationTest {
                 null,
                 List.of(),
                 false,
-                isLarge ? 1 << 30 : 1 << 20);
+                isLarge ? 1 << 30 : 1 << 20,
+                false,
+                0);
     WORKER_IDS.forEach(nodeId -> checkpoints.put(nodeId, new long[] {1, 1, 1}));
     cluster.runForSeconds(20);
     cluster.simulation.getNode(8).crash();

@@ -25,6 +25,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.budget.NodeBudget;
 import java.io.ByteArrayInputStream;
@@ -271,6 +272,59 @@ class StoredStateTest {
     assertThat(engine.awaitsDisk()).isFalse();
     assertThat(engine.continueFlush()).isTrue();
     assertThat(outputCount[0]).isEqualTo(50_500);
+  }
+
+  @Test
+  void shortSlicesOfSpilledRowsShareTheReadsOfTheirColdState() {
+    int rowCount = 6000;
+    List<Runnable> reads = new ArrayList<>();
+    long[] outputCount = {0};
+    StageEngine engine =
+        PipelineFixture.compilePipeline(
+                """
+                components:
+                  results: {type: aggregate, input: events, by: [key], emit: running, order_by: [time, value], release: prefix, compute: {total: sum(value)}}
+                sinks: [results]
+                """,
+                RuleVersion.CURRENT,
+                1)
+            .createEngine(
+                0,
+                0,
+                new StageEngine.Context(
+                    (_, rows) -> outputCount[0] += rows.rowCount(),
+                    TestDisks.createDisk(),
+                    new NodeBudget(4 << 10),
+                    CallbackPolicy.UNLIMITED,
+                    new StateExecutors(
+                        Runnable::run, Runnable::run, reads::add, new MemoryPool(0))));
+    Random random = new Random(1);
+    int waitCount = 0;
+    for (int second = 0; second < 10; second++) {
+      for (int count = 0; count < rowCount / 10; count += 20) {
+        long startMicros = 1_000_000L * second;
+        engine.acceptRows(
+            0,
+            Batch.of(
+                20,
+                Column.of(
+                    FieldType.TIMESTAMP_MICROS,
+                    random.longs(20, startMicros, startMicros + 1_000_000).toArray()),
+                Column.of(FieldType.INT64, random.longs(20, 0, 300).toArray()),
+                Column.of(FieldType.INT64, random.longs(20, 0, 50).toArray())));
+      }
+      SealMap region = SealMap.ofAllKeys(1000L * second + 1000);
+      engine.beginStep(
+          new SealStep(second + 1, List.of(new SealStep.SourceAdvance(0, region, 0, List.of()))));
+      while (!engine.continueStep()) {
+        waitCount += engine.awaitsDisk() ? 1 : 0;
+        reads.forEach(Runnable::run);
+        reads.clear();
+      }
+    }
+
+    assertThat(outputCount[0]).isEqualTo(rowCount);
+    assertThat(waitCount).isBetween(1, rowCount / 100);
   }
 
   private static void acceptKeys(StageEngine engine, long firstKey) {

@@ -1,6 +1,6 @@
 package io.sealflow.gateway;
 
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.SendResult;
 import io.sealflow.protocol.batch.Batch;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ public final class RetryGuard implements RecordSender.BatchSender {
     }
   }
 
-  private final Producer producer;
+  private final ConnectorProducer producer;
   private final RecordSender.BatchSender target;
   private final long firstSequence;
   private final long firstUnusedSequence;
@@ -45,7 +45,8 @@ public final class RetryGuard implements RecordSender.BatchSender {
   /** Finds the events under the lines before the first row, such as a CSV header. */
   private @Nullable Predicate<Batch> headerMatcher;
 
-  public RetryGuard(Producer producer, RecordSender.BatchSender target, long firstSequence) {
+  public RetryGuard(
+      ConnectorProducer producer, RecordSender.BatchSender target, long firstSequence) {
     this.producer = producer;
     this.target = target;
     this.firstSequence = firstSequence;
@@ -54,13 +55,14 @@ public final class RetryGuard implements RecordSender.BatchSender {
   }
 
   /** Excludes the events of releases that stored too few checksums to confirm a retry. */
-  public static boolean needsConfirmation(Producer producer, long sequence) {
+  public static boolean needsConfirmation(ConnectorProducer producer, long sequence) {
     return sequence >= producer.getLegacySequenceCount()
         && producer.isRangeSaved(sequence, sequence);
   }
 
   /** Returns a test for a row that equals an event from {@code start} to before {@code end}. */
-  public static Predicate<Batch> matchSavedEvents(Producer producer, long start, long end) {
+  public static Predicate<Batch> matchSavedEvents(
+      ConnectorProducer producer, long start, long end) {
     List<Predicate<Batch>> matchers =
         LongStream.range(start, end)
             .mapToObj(producer::findEventMatcher)

@@ -1,7 +1,7 @@
 package io.sealflow.model;
 
 import io.sealflow.api.Schema;
-import io.sealflow.protocol.time.StoredZone;
+import io.sealflow.columnar.time.StoredZone;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

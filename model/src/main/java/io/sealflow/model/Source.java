@@ -2,11 +2,11 @@ package io.sealflow.model;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.protocol.batch.TimestampFormat;
-import io.sealflow.protocol.time.TimeMapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.sealflow.model;
 
-import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.columnar.time.TimeMapping;
 import java.util.Map;
 
 /**

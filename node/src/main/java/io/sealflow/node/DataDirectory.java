@@ -1,6 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.wire.Checksums;
 import io.sealflow.protocol.wire.SoftwareRelease;
@@ -37,7 +37,7 @@ final class DataDirectory {
   private static final int MAX_FORMAT_VERSION = SoftwareRelease.CURRENT.maxLevel() + VERSION_OFFSET;
 
   /** That of release c5113af, which would misread later files and ignore revocations. */
-  private static final int RELEASED_FORMAT_VERSION = 3;
+  private static final int LEGACY_FORMAT_VERSION = 3;
 
   private static final String IDENTITY_FILE = "identity";
   private static final Pattern IDENTITY_SYNTAX =
@@ -253,12 +253,12 @@ final class DataDirectory {
    * Builds before the first release wrote the lower versions, so those are not damage.
    */
   private static boolean isDamagedWithIntactIds(String actual, String expected) {
-    if (IntStream.range(1, RELEASED_FORMAT_VERSION)
+    if (IntStream.range(1, LEGACY_FORMAT_VERSION)
         .anyMatch(version -> actual.startsWith(formatVersionLine(version)))) {
       return false;
     }
     List<String> candidates =
-        IntStream.range(RELEASED_FORMAT_VERSION, MIN_FORMAT_VERSION)
+        IntStream.range(LEGACY_FORMAT_VERSION, MIN_FORMAT_VERSION)
             .mapToObj(
                 version ->
                     expected.replace(
@@ -293,7 +293,7 @@ final class DataDirectory {
 
   private void checkIdentity(String actual, String expected) throws IOException {
     String upgraded = actual;
-    for (int earlier = RELEASED_FORMAT_VERSION; earlier < MIN_FORMAT_VERSION; earlier++) {
+    for (int earlier = LEGACY_FORMAT_VERSION; earlier < MIN_FORMAT_VERSION; earlier++) {
       upgraded =
           upgraded.replace(formatVersionLine(earlier), formatVersionLine(MIN_FORMAT_VERSION));
     }

@@ -2,9 +2,15 @@ package io.sealflow.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Recursive operations on files and directories. */
@@ -23,6 +29,39 @@ public final class DirectoryTrees {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /**
+   * Returns the size of the files below {@code root}. Hard links of one file count once, and a file
+   * that another thread deletes meanwhile may be omitted.
+   */
+  static long measureBytes(Path root) {
+    Map<Object, Long> sizesByFile = new HashMap<>();
+    try {
+      Files.walkFileTree(
+          root,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+              sizesByFile.put(
+                  Objects.requireNonNullElse(attributes.fileKey(), file), attributes.size());
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException exception) {
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path directory, IOException exception) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return sizesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Replaces {@code target} by a copy of {@code source}. */

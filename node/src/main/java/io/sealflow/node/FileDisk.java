@@ -18,6 +18,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -119,6 +121,17 @@ final class FileDisk implements Disk {
   private static final int RELEASE_IDLE_FACTOR = 2;
 
   private static final Object RELEASE_LOCK = new Object();
+
+  // Merges of runs can delete files faster than the steps free them, and each file that waits holds
+  // its disk space and a thread (journal/bug-deleted-files-fill-disk.md).
+  private static final int MAX_WAITING_FILE_COUNT = 32;
+  private static final long MAX_WAITING_BYTES = 1 << 30;
+  private static final int FREE_BYTES_PER_WAITING_BYTE = 8;
+
+  /** The deleted files of this process that wait to be freed in steps, and their size. */
+  private static final AtomicInteger WAITING_FILE_COUNT = new AtomicInteger();
+
+  private static final AtomicLong WAITING_BYTES = new AtomicLong();
 
   private final Path directory;
   private final Executor loop;
@@ -229,15 +242,26 @@ final class FileDisk implements Disk {
   @Override
   public void delete(String name) {
     Path path = directory.resolve(name);
-    if (path.toFile().length() <= RELEASE_STEP_BYTES
-        || hasOtherLinks(path)
-        || MappedFile.isMapped(path)) {
+    long sizeBytes = path.toFile().length();
+    if (sizeBytes <= RELEASE_STEP_BYTES || hasOtherLinks(path) || MappedFile.isMapped(path)) {
       DirectoryTrees.delete(path);
       return;
     }
     FileChannel channel = callUnchecked(() -> FileChannel.open(path, StandardOpenOption.WRITE));
     DirectoryTrees.delete(path);
-    new BackgroundQueue().submit(() -> releaseBlocks(channel), null);
+    if (hasReleaseBacklog()) {
+      new BackgroundQueue().submit(channel::close, null);
+      return;
+    }
+    WAITING_FILE_COUNT.incrementAndGet();
+    WAITING_BYTES.addAndGet(sizeBytes);
+    new BackgroundQueue().submit(() -> releaseBlocks(channel, sizeBytes), null);
+  }
+
+  private boolean hasReleaseBacklog() {
+    return WAITING_FILE_COUNT.get() >= MAX_WAITING_FILE_COUNT
+        || WAITING_BYTES.get()
+            > Math.min(MAX_WAITING_BYTES, getFreeBytes() / FREE_BYTES_PER_WAITING_BYTE);
   }
 
   private static boolean hasOtherLinks(Path path) {
@@ -249,7 +273,7 @@ final class FileDisk implements Disk {
    * Frees a deleted file in steps. A file system that discards freed blocks would otherwise delay
    * the syncs of the journals on the same disk (journal/replacement.md).
    */
-  private void releaseBlocks(FileChannel deleted) throws IOException {
+  private void releaseBlocks(FileChannel deleted, long sizeBytes) throws IOException {
     try (deleted) {
       // After a power loss, the name must not return with a shortened file.
       syncNames();
@@ -260,6 +284,9 @@ final class FileDisk implements Disk {
           LockSupport.parkNanos(RELEASE_IDLE_FACTOR * (System.nanoTime() - startNanos));
         }
       }
+    } finally {
+      WAITING_FILE_COUNT.decrementAndGet();
+      WAITING_BYTES.addAndGet(-sizeBytes);
     }
   }
 
@@ -284,6 +311,11 @@ final class FileDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return callUnchecked(store::getUsableSpace);
+  }
+
+  @Override
+  public long measureUsedBytes() {
+    return DirectoryTrees.measureBytes(directory);
   }
 
   private static void runUnchecked(IoTask task) {

@@ -1,11 +1,14 @@
 package io.sealflow.node;
 
 import io.sealflow.logclient.control.ControllerClient;
+import io.sealflow.protocol.control.StorageRequests.DiskUsage;
 import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
 import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
 import io.sealflow.protocol.control.StorageRequests.StorageAlarms;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.storage.journal.FileJournal;
+import io.sealflow.worker.WorkerRole;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -24,6 +27,7 @@ final class FullJournalReporter {
   private static final int REPLIES_PER_LOG_MESSAGE = 60;
 
   private final int nodeId;
+  private final Disk disk;
   private final FileJournal journal;
   private final ControllerClient controllers;
   private int fullCheckCount;
@@ -33,6 +37,7 @@ final class FullJournalReporter {
     this.journal = journal;
     this.controllers = controllers;
     nodeId = context.node().id();
+    disk = context.disk();
     context.loop().scheduleRepeating(CHECK_PERIOD, this::checkJournal);
   }
 
@@ -43,8 +48,12 @@ final class FullJournalReporter {
           journal.getRetainedBytes().entrySet().stream()
               .map(entry -> new RetainedBytes(entry.getKey(), entry.getValue()))
               .toList();
+      DiskUsage usage =
+          journal.isLimitedByDisk()
+              ? new DiskUsage(disk.getFreeBytes(), WorkerRole.measureShardBytes(disk))
+              : null;
       controllers.call(
-          new ReportFullJournal(nodeId, groups), CHECK_PERIOD, this::logAlarms, _ -> {});
+          new ReportFullJournal(nodeId, groups, usage), CHECK_PERIOD, this::logAlarms, _ -> {});
     }
   }
 

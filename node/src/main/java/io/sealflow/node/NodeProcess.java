@@ -195,6 +195,10 @@ final class NodeProcess {
   private static void killProcess(Process process) {
     // Process.destroyForcibly would also close the input, on which the node exits by itself.
     process.toHandle().destroyForcibly();
-    process.onExit().join().destroy();
+    // The id of a process that has exited may be reused, and onExit would wait for that.
+    if (process.isAlive()) {
+      process.onExit().join();
+    }
+    process.destroy();
   }
 }

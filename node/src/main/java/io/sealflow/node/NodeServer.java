@@ -9,8 +9,8 @@ import io.sealflow.controller.store.ReplayedMetadata;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.gateway.http.GatewayHandler;
 import io.sealflow.logclient.writer.FailoverWarmUp;
-import io.sealflow.migration.ReleasedBundles;
-import io.sealflow.migration.ReleasedSnapshots;
+import io.sealflow.migration.LegacyBundles;
+import io.sealflow.migration.LegacySnapshots;
 import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.node.pipeline.ReplacementWarmUp;
 import io.sealflow.node.security.CredentialGuard;
@@ -244,7 +244,7 @@ public final class NodeServer {
         node.roles().contains(NodeRole.GATEWAY)
             ? new GatewayHandler(
                 () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
-                bundle -> Bundles.analyze(ReleasedBundles.addMissingPlan(bundle)),
+                bundle -> Bundles.analyze(LegacyBundles.addMissingPlan(bundle)),
                 guard::findRefusal)
             : null;
     var _ =
@@ -254,8 +254,7 @@ public final class NodeServer {
 
   private CompiledPipeline compilePipeline(Bundle bundle) {
     CompiledPipeline compiled =
-        new PipelineCompiler(new ReleasedSnapshots())
-            .compile(ReleasedBundles.addMissingPlan(bundle));
+        new PipelineCompiler(new LegacySnapshots()).compile(LegacyBundles.addMissingPlan(bundle));
     if (node.roles().contains(NodeRole.INGEST)) {
       try {
         ReplacementWarmUp.linkReplacementCode(compiled);

@@ -1,6 +1,6 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.wire.SoftwareRelease;

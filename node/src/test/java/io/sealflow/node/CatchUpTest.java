@@ -345,17 +345,8 @@ class CatchUpTest {
     getNodes(NodeRole.WORKER).forEach(node -> node.setCpuSpeed(0.1));
     runLoad(4 * capacity, 22);
     assertThat(sentCount - getDeliveredCount()).isGreaterThan(60L * capacity);
-    idleShardCount = 0;
-    var status = await(replacements.getStatus());
-    CheckedChange checked =
-        CheckedChange.check(
-            status,
-            await(admin.downloadBundle(status.deployment())),
-            createBundle(job),
-            CheckedChange.Overrides.NONE);
 
-    CompletableFuture<?> resharding =
-        replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
+    CompletableFuture<?> resharding = startResharding(job);
     for (int second = 0; second < 20; second += 5) {
       assertThat(measureThroughput(capacity, 5)).isGreaterThan(capacity / 2);
     }
@@ -364,6 +355,60 @@ class CatchUpTest {
     assertThat(measureThroughput(capacity, 20)).isGreaterThan(2L * capacity * 8 / 10);
     runLoad(0, 40);
     assertCurrent();
+  }
+
+  /** The budget gives the least limit of unmatched rows, which a few chunks exceed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unorderedOutputDoesNotStallIfReplicasBeginABurstInDifferentOrders(boolean reshards) {
+    idleShardCount = reshards ? 1 : 0;
+    layout = new ClusterLayout(3, 9, 3 + 3 * idleShardCount);
+    memoryBudgetBytes = 1 << 20;
+    startJob(Job.ARRIVAL);
+    runLoad(0, 2);
+    // The fastest server of each zone has other logs.
+    getNodes(NodeRole.INGEST).forEach(node -> node.setCpuSpeed(4));
+    List.of(0, 4, 8).forEach(index -> getNodes(NodeRole.INGEST).get(index).setCpuSpeed(40));
+    getNodes(NodeRole.WORKER).forEach(node -> node.setCpuSpeed(8));
+    for (int count = 0; count < 6; count++) {
+      producers.forEach(producer -> sendEvents(producer, 8000));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    CompletableFuture<?> resharding =
+        reshards ? startResharding(Job.ARRIVAL) : CompletableFuture.completedFuture(null);
+
+    assertThat(measureLongestStall()).isLessThan(Duration.ofMillis(500));
+    assertThat(resharding).isCompleted();
+    assertCurrent();
+  }
+
+  /** Returns the longest time without output until the backlog has been delivered. */
+  private Duration measureLongestStall() {
+    Duration period = Duration.ofMillis(50);
+    int maxPeriodCount = 0;
+    for (int periodCount = 0; getDeliveredCount() < sentCount; ) {
+      long startCount = getDeliveredCount();
+      simulation.runFor(period);
+      deliveredCounts.replaceAll((consumer, count) -> count + readCounts(consumer));
+      periodCount = getDeliveredCount() == startCount ? periodCount + 1 : 0;
+      maxPeriodCount = Math.max(maxPeriodCount, periodCount);
+      assertThat(period.multipliedBy(periodCount)).isLessThan(TIMEOUT);
+    }
+    return period.multipliedBy(maxPeriodCount);
+  }
+
+  /** Gives the stages a shard on each idle worker. */
+  private CompletableFuture<?> startResharding(Job job) {
+    idleShardCount = 0;
+    var status = await(replacements.getStatus());
+    CheckedChange checked =
+        CheckedChange.check(
+            status,
+            await(admin.downloadBundle(status.deployment())),
+            createBundle(job),
+            CheckedChange.Overrides.NONE);
+    return replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
   }
 
   @ParameterizedTest

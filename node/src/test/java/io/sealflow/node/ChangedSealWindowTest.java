@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.ReplacementClient;
@@ -90,7 +91,8 @@ class ChangedSealWindowTest {
     SealflowClient client = deployBundle(simulation, planBundle(PIPELINE, RuleVersion.V2));
     long noonMillis = Instant.parse("2025-12-30T17:00:00Z").toEpochMilli();
     ProducerOptions options = ProducerOptions.of("events", "0");
-    Producer outdated = simulation.runUntilDone(client.openProducer(options), TIMEOUT);
+    ConnectorProducer outdated =
+        simulation.runUntilDone(client.openProducer(options, SessionStart.OPENING), TIMEOUT);
     simulation.getNodes().forEach(SimulatedNode::restart);
     while (!hasSealWindow(simulation, client)) {
       simulation.runFor(Duration.ofMillis(5));

@@ -57,7 +57,7 @@ class CursorHistoryTest {
       """;
 
   /** The layout of a cursor of release c5113af. */
-  private record ReleasedCursor(
+  private record LegacyCursor(
       int version, long sinkId, long[] offsets, int[] rowCounts, long checksum) {}
 
   private final Simulation simulation = new Simulation(1);
@@ -269,14 +269,14 @@ class CursorHistoryTest {
     long sinkId =
         UUID.nameUUIDFromBytes("/totals".getBytes(StandardCharsets.UTF_8))
             .getLeastSignificantBits();
-    RecordCodec<ReleasedCursor> codec = RecordCodec.of(ReleasedCursor.class);
+    RecordCodec<LegacyCursor> codec = RecordCodec.of(LegacyCursor.class);
     long[] offsets = {1};
     int[] rowCounts = {0};
     long checksum =
         Integer.toUnsignedLong(
             Checksums.computeCrc32c(
-                codec.encode(new ReleasedCursor(1, sinkId, offsets, rowCounts, 0))));
-    byte[] bytes = codec.encode(new ReleasedCursor(1, sinkId, offsets, rowCounts, checksum));
+                codec.encode(new LegacyCursor(1, sinkId, offsets, rowCounts, 0))));
+    byte[] bytes = codec.encode(new LegacyCursor(1, sinkId, offsets, rowCounts, checksum));
 
     Cursor released = Cursor.parse(Base64.getUrlEncoder().encodeToString(bytes));
     SinkConsumer subscriber =
@@ -290,7 +290,7 @@ class CursorHistoryTest {
     simulation.getNodes().forEach(SimulatedNode::crash);
     Runnable restore = cluster.takeBackup();
     simulation.getNodes().forEach(SimulatedNode::restart);
-    waitFor(connect().getAdminClient().acceptReleasedCursors());
+    waitFor(connect().getAdminClient().acceptLegacyCursors());
     simulation.getNodes().forEach(SimulatedNode::restart);
     readToEnd("totals", released, 2);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileDiskTest {
   private final BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
@@ -77,6 +80,42 @@ class FileDiskTest {
 
     assertThat(failure.join()).hasMessageContaining("sync failed");
     assertThat(loopTasks).isEmpty();
+  }
+
+  @Test
+  void usedBytesIncludeSubdirectoriesAndCountALinkedFileOnce() {
+    Disk child = disk.openDirectory("child");
+    disk.openFile("first").write(0, ByteBuffer.allocate(100));
+    child.openFile("second").write(0, ByteBuffer.allocate(20));
+    child.linkFile(disk, "first", "link");
+
+    assertThat(disk.measureUsedBytes()).isEqualTo(120);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 3, 32", "10, 600, 2"})
+  void deletedFilesBeyondABacklogAreFreedAtOnce(
+      int fileCount, long fileMebibytes, int maxPacedCount, @TempDir Path directory)
+      throws IOException {
+    List<Runnable> tasks = new ArrayList<>();
+    Disk stalled = new FileDisk(directory, loopTasks::add, tasks::add, failure::complete);
+    List<RandomAccessFile> files = new ArrayList<>();
+    for (int index = 0; index < fileCount; index++) {
+      files.add(new RandomAccessFile(directory.resolve("file-" + index).toFile(), "rw"));
+      files.getLast().setLength(fileMebibytes << 20);
+      stalled.delete("file-" + index);
+    }
+
+    tasks.forEach(Runnable::run);
+
+    int pacedCount = 0;
+    for (RandomAccessFile file : files) {
+      try (file) {
+        pacedCount += file.length() < fileMebibytes << 20 ? 1 : 0;
+      }
+    }
+    assertThat(pacedCount).isBetween(1, maxPacedCount);
+    assertThat(stalled.listNames()).isEmpty();
   }
 
   @Test

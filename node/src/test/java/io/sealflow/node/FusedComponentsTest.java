@@ -16,6 +16,7 @@ import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +147,45 @@ class FusedComponentsTest extends PoisonFixture {
     assertRejoined();
   }
 
+  /** The log of {@code second} is then ahead of the own run, and no partial run reproduces it. */
+  @Test
+  void bothComponentsAreSkippedAfterARestartThatLosesTheStoredFailures() {
+    FAILING_IDS.put("second", 35L);
+    stopFirstComponent();
+    sendHour(3);
+    sendHour(4);
+    restartWithoutFailures();
+
+    skipRecord();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertNumbers("first", 49);
+    assertNumbers("second", 30);
+    skipRecord();
+
+    assertNumbers("second", 49);
+    assertRejoined();
+  }
+
+  @Test
+  void deliveredRecordOfTheOtherComponentCannotBeSkippedAfterSuchARestart() {
+    FAILING_IDS.put("second", 35L);
+    stopFirstComponent();
+    sendHour(3);
+    FAILING_IDS.put("second", 25L);
+    restartWithoutFailures();
+
+    skipRecord();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("component 'second'"));
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+
+    FAILING_IDS.remove("second");
+    restartWithoutFailures();
+    assertNumbers("first", 39);
+    assertNumbers("second", 40);
+  }
+
   /** Without a partial run, the own run holds a log that is ahead of the switch point. */
   @Test
   void correctedJarResumesAtOnceAfterBothComponentsHaveFailed() {
@@ -228,6 +269,13 @@ class FusedComponentsTest extends PoisonFixture {
     assertNumbers("second", 30);
   }
 
+  /** A power loss, or a restart with other limits, has this effect. */
+  private void restartWithoutFailures() {
+    getShardDirectories().forEach(shard -> shard.delete("replica-failures"));
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+  }
+
   private void assertNumbers(String component, long count) {
     assertThat(readColumn(component + ".out", "number"))
         .containsExactlyElementsOf(LongStream.rangeClosed(1, count).boxed().toList());
@@ -240,14 +288,18 @@ class FusedComponentsTest extends PoisonFixture {
   }
 
   private boolean hasPartialRun() {
+    return getShardDirectories()
+        .flatMap(shard -> shard.listNames().stream())
+        .anyMatch(name -> name.contains("replica-partial-"));
+  }
+
+  private Stream<Disk> getShardDirectories() {
     return getWorkers().stream()
         .map(worker -> worker.getContext().disk().openDirectory("shards"))
         .flatMap(
             shards ->
                 shards.listNames().stream()
                     .filter(name -> !name.startsWith("started"))
-                    .map(shards::openDirectory))
-        .flatMap(shard -> shard.listNames().stream())
-        .anyMatch(name -> name.contains("replica-partial-"));
+                    .map(shards::openDirectory));
   }
 }

@@ -1,8 +1,8 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;

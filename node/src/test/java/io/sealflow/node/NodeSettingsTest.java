@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +44,28 @@ class NodeSettingsTest {
   void namesAnInvalidSetting(String key, String value, String expectedMessage) {
     assertThatThrownBy(() -> NodeSettings.parse(createCluster(Map.of(key, value))))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 8GiB, -XX:+UseSerialGC",
+    "2, 1GiB, -XX:+UseParallelGC",
+    "4, 256MiB, -XX:+UseSerialGC",
+    "5, 256MiB, -XX:+UseParallelGC"
+  })
+  void selectsTheCollectorByTheNodeCountAndHeapOfTheProcess(
+      int nodeCount, String memory, String expectedOption) {
+    List<NodeSpec> nodes =
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(
+                id ->
+                    new NodeSpec(
+                        id, "node-" + id, "a", "127.0.0.1", 0, 0, Set.of(NodeRole.WORKER), "all"))
+            .toList();
+    ClusterFile cluster = new ClusterFile(Path.of("cluster.yaml"), nodes, Map.of("memory", memory));
+
+    assertThat(NodeJvm.createCommand(cluster, nodes.getFirst(), nodeCount))
+        .containsOnlyOnce(expectedOption);
   }
 
   private static ClusterFile createCluster(Map<String, String> settings) {

@@ -12,12 +12,18 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -25,14 +31,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link AdminClient#waitUntilProcessed}, while producers keep sending and nodes are slow. */
 class ProcessedInputTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration LONG_STEP = Duration.ofSeconds(80);
   private static final List<String> SINKS =
       List.of("seen", "seen_again", "counts", "totals", "numbered", "last_numbers", "reached");
 
@@ -110,6 +119,76 @@ class ProcessedInputTest {
     simulation.runUntil(ends::isDone, Duration.ofSeconds(10));
 
     assertThatThrownBy(ends::join).hasMessageContaining("no progress");
+  }
+
+  @Test
+  void longStepIsProgress() {
+    simulation = new Simulation(1);
+    cluster =
+        new AssembledCluster(
+            simulation,
+            ClusterLayout.DEFAULT.createNodes(),
+            WorkerSettings.DEFAULT,
+            JournalSettings.SMALL,
+            node -> bundle -> delaySteps(new PipelineCompiler().compile(bundle), node.id()));
+    client = cluster.connect(simulation.addClient());
+    String text =
+        """
+        pipeline: counts
+        sources: {events: {fields: {id: int64, time: timestamp}, seal: [time]}}
+        components: {counts: {type: aggregate, input: events, by: [time], compute: {id: max(id)}}}
+        sinks: [counts]
+        """;
+    Bundle bundle = Bundles.create(text, Map.of(PlannerOptions.SHARDS, "1"));
+    waitFor(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    Producer producer = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    producer.send(List.of(7L, 1L));
+    waitFor(producer.sealAll());
+
+    var ends = client.getAdminClient().waitUntilProcessed("counts", Duration.ofSeconds(5));
+    simulation.runFor(LONG_STEP.minusSeconds(10));
+
+    assertThat(ends).isNotDone();
+    assertThat(waitFor(client.getAdminClient().getStalls())).isEmpty();
+    assertThat(readIds("counts", waitFor(ends))).containsExactly(7L);
+  }
+
+  /** Gives each engine further slices of 10 ms in its first step, for {@link #LONG_STEP}. */
+  private CompiledPipeline delaySteps(CompiledPipeline pipeline, int nodeId) {
+    return createProxy(
+        CompiledPipeline.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("equals")) {
+            return proxy == arguments[0];
+          }
+          return switch (method.invoke(pipeline, arguments)) {
+            case StageEngine engine -> delaySteps(engine, nodeId);
+            case CompiledPipeline derived -> delaySteps(derived, nodeId);
+            case Object result -> result;
+            case null -> null;
+          };
+        });
+  }
+
+  private StageEngine delaySteps(StageEngine engine, int nodeId) {
+    Duration slice = Duration.ofMillis(10);
+    AtomicLong remainingCount = new AtomicLong(LONG_STEP.dividedBy(slice));
+    return createProxy(
+        StageEngine.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("continueStep") && remainingCount.decrementAndGet() > 0) {
+            simulation.getNode(nodeId).consumeCpu(slice.toNanos());
+            return false;
+          }
+          return method.invoke(engine, arguments);
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private void startPipeline(long seed) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.SourceHistory;
 import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedObjectStore;
@@ -177,6 +180,57 @@ class RestoredPipelineTest extends PoisonFixture {
     simulation.runFor(Duration.ofMinutes(5));
     assertThat(countArchivedEvents()).isZero();
     assertThat(store.listObjects("events/")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesWithoutGapLeaveTimeForRestorePointsAndTruncation(boolean reshards) {
+    String text = SOURCE.formatted("") + COUNTS.replace("by: [second]", "by: [id, second]");
+    startCluster(1, createBundle(text));
+    openProducer();
+    await(admin.createRestorePoint(TIMEOUT));
+    store.setLatency(Duration.ofMillis(500), Duration.ofMillis(900));
+    LogId log = new LogGroup(LogGroup.Kind.SOURCE, 0).getLog(0);
+    long changeCount = 0;
+    for (int round = 0; round < 3; round++) {
+      long truncationOffset = cluster.getMetadata().getTruncationOffset(log);
+      long endNanos = simulation.getElapsedNanos() + Duration.ofSeconds(25).toNanos();
+      while (simulation.getElapsedNanos() < endNanos) {
+        await(producer.send(List.of(1000 * changeCount, 1L)));
+        await(producer.seal(1000 * ++changeCount));
+        changeShardCount(text, 2 + changeCount % 2, reshards);
+      }
+      assertThat(await(admin.getArchiveStatus(TIMEOUT)).ageMillis()).isLessThan(20_000);
+      assertThat(cluster.getMetadata().getTruncationOffset(log)).isGreaterThan(truncationOffset);
+    }
+
+    store.setLatency(Duration.ZERO, Duration.ofMillis(1));
+    restoreFromBackup();
+    await(admin.waitUntilDrained(TIMEOUT));
+    assertThat(readColumn("counts", "event_count")).hasSize((int) changeCount).containsOnly(1L);
+  }
+
+  @Test
+  void unreachableArchivePreventsNoChange() {
+    String text = SOURCE.formatted("") + COUNTS.replace("by: [second]", "by: [id, second]");
+    startCluster(1, createBundle(text));
+    await(admin.createRestorePoint(TIMEOUT));
+    store.setReachable(false);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    for (int shardCount = 2; shardCount < 6; shardCount++) {
+      long startNanos = simulation.getElapsedNanos();
+      changeShardCount(text, shardCount, shardCount % 2 == 1);
+      assertThat(Duration.ofNanos(simulation.getElapsedNanos() - startNanos)).isLessThan(TIMEOUT);
+    }
+  }
+
+  private void changeShardCount(String text, long shardCount, boolean reshards) {
+    var change = checkChange(Bundles.create(text, Map.of("shards", "" + shardCount))).change();
+    await(
+        new ReplacementClient(client)
+            .replace(
+                reshards ? change : change.withNewVersion(), ReplacementClient.DEFAULT_TIMEOUT));
   }
 
   private SourceHistory readHistory() {

@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.ReplacementClient;
@@ -159,7 +160,8 @@ class SourceReplacementTest {
   void nameThatAReplacementDropsDoesNotRejoinWithItsToken() {
     deployPipeline(createEvents("{web: {members: [a, b]}}"), "events");
     ProducerOptions options = ProducerOptions.of("events", "a");
-    Producer opened = waitFor(client.openProducer(options, new SessionStart.ProxiedOpening(null)));
+    ConnectorProducer opened =
+        waitFor(client.openProducer(options, new SessionStart.ProxiedOpening(null)));
     waitFor(startReplacement(createEvents("{web: {members: [b]}}"), "events"));
     simulation.runFor(Duration.ofSeconds(2));
 

@@ -188,6 +188,30 @@ class StoredStateFaultTest {
     assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
   }
 
+  @Test
+  void fullDiskPausesAStepThatAddsState() {
+    int idCount = 10 * ID_COUNT;
+    for (int from = 0; from < idCount; from += 1000) {
+      sendBatch(from);
+    }
+    await(client.getAdminClient().waitUntilDrained(TIMEOUT));
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(RESERVE_BYTES));
+
+    await(producer.seal(timeMillis + 1000));
+
+    assertTotal("counts", ID_COUNT + idCount);
+    // A step may add 1 MiB and two slices. All ids take 7 MiB.
+    assertThat(workers)
+        .allSatisfy(
+            worker -> assertThat(worker.getMetric("sealflow_state_memory_bytes")).isLessThan(3e6));
+    assertThat(await(client.getAdminClient().getStatus()).alarms())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.message().contains("unique") && alarm.message().contains("disk"));
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(4 * RESERVE_BYTES));
+    assertTotal("unique_counts", idCount);
+    assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+  }
+
   private CompiledPipeline traceEngines(CompiledPipeline compiled) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
@@ -208,18 +232,22 @@ class StoredStateFaultTest {
   /** Sends the ids below {@code endId}, with a seal after each batch. */
   private void sendIds(int endId) {
     for (int from = 0; from < endId; from += 1000) {
-      long[] times = new long[1000];
-      Arrays.fill(times, timeMillis);
-      await(
-          producer.sendBatch(
-              Batch.of(
-                  1000,
-                  Column.of(FieldType.INT64, LongStream.range(from, from + 1000).toArray()),
-                  Column.of(FieldType.TIMESTAMP, times))));
+      sendBatch(from);
       timeMillis += 1000;
       await(producer.seal(timeMillis));
       simulation.runFor(Duration.ofMillis(200));
     }
+  }
+
+  private void sendBatch(int firstId) {
+    long[] times = new long[1000];
+    Arrays.fill(times, timeMillis);
+    await(
+        producer.sendBatch(
+            Batch.of(
+                1000,
+                Column.of(FieldType.INT64, LongStream.range(firstId, firstId + 1000).toArray()),
+                Column.of(FieldType.TIMESTAMP, times))));
   }
 
   private void assertTotal(String sink, long expectedTotal) {

@@ -14,11 +14,15 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +64,30 @@ class UnreadSinkTest {
     simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(capacityBytes));
 
     fillAndDrainSink("ratios", 1);
+  }
+
+  @Test
+  void errorNamesTheFilesOfShardsIfThoseFillTheDisk() {
+    startCluster(ClusterLayout.DEFAULT);
+    Producer producer = deployAndOpenProducer();
+    await(producer.sendBatch(createBatch(producer, 1)));
+    simulation.runFor(Duration.ofSeconds(10));
+    for (SimulatedNode node : simulation.getNodes()) {
+      try (DiskFile copy = node.getContext().disk().openDirectory("shards").openFile("copy")) {
+        copy.write(0, ByteBuffer.allocate(8 << 20));
+      }
+      node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes() + (200 << 10));
+    }
+
+    assertThat(sendUntilFailure(producer, 1)).hasMessageContaining("is full");
+
+    assertThat(await(client.getAdminClient().getStorageAlarms()))
+        .isNotEmpty()
+        .allSatisfy(
+            alarm ->
+                assertThat(alarm)
+                    .contains("copies of checkpoints take 8.0 MiB")
+                    .doesNotContain("sink", "disk_budget"));
   }
 
   @Test
@@ -202,11 +230,7 @@ class UnreadSinkTest {
 
   private Throwable sendUntilFailure(Producer producer, long divisor) {
     for (int batchCount = 0; batchCount < 1000; batchCount++) {
-      BatchBuilder rows = new BatchBuilder(producer.getSchema());
-      for (int row = 0; row < BATCH_ROW_COUNT; row++) {
-        rows.addRow(List.of(simulation.getRandom().nextLong(), divisor));
-      }
-      CompletableFuture<SendResult> result = producer.sendBatch(rows.build());
+      CompletableFuture<SendResult> result = producer.sendBatch(createBatch(producer, divisor));
       simulation.runUntil(result::isDone, TIMEOUT);
       if (result.isCompletedExceptionally()) {
         return result.exceptionNow();
@@ -214,6 +238,14 @@ class UnreadSinkTest {
       simulation.runFor(Duration.ofMillis(200));
     }
     throw new AssertionError("the journals did not fill");
+  }
+
+  private Batch createBatch(Producer producer, long divisor) {
+    BatchBuilder rows = new BatchBuilder(producer.getSchema());
+    for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+      rows.addRow(List.of(simulation.getRandom().nextLong(), divisor));
+    }
+    return rows.build();
   }
 
   private static long readAvailable(SinkConsumer consumer) throws InterruptedException {

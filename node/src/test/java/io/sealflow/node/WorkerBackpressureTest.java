@@ -196,6 +196,36 @@ class WorkerBackpressureTest {
     assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: aggregate, input: events, by: [key, second], compute: {total: count(*)}}",
+        "{type: aggregate, input: alerts, by: [key, second], compute: {total: count(*)}}",
+        "{type: threshold, input: events, by: [key, second], when: count(*) >= 1}"
+      })
+  void pipelineDrainsWhileAnOpenWindowExceedsTheMemory(String component) {
+    startCluster(
+        1L << 30,
+        """
+        alerts: {type: distinct, input: events, by: [key, second]}
+        counts: %s
+        results: {type: map, input: counts, select: {one: 1, key: key}}
+        """
+            .formatted(component));
+    sendRows(events, 1000, row -> row, _ -> 0);
+    await(events.seal(1000));
+    sendRows(events, 200_000, row -> row, _ -> 1000);
+
+    var ends = await(client.getAdminClient().waitUntilDrained(Duration.ofSeconds(60)));
+
+    consumeUntil(() -> consumer.hasReached(ends));
+    assertThat(deliveredSum).isEqualTo(component.contains("threshold") ? 201_000 : 1000);
+    await(events.seal(2000));
+    var finalEnds = await(client.getAdminClient().waitUntilDrained(TIMEOUT));
+    consumeUntil(() -> consumer.hasReached(finalEnds));
+    assertThat(deliveredSum).isEqualTo(201_000);
+  }
+
   @Test
   void unsealedOutputContinuesBehindAStalledProducer() {
     startAlerts(1L << 30);

@@ -1,7 +1,7 @@
 package io.sealflow.plan;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.SealTerm;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;

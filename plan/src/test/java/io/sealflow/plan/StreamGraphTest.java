@@ -2,10 +2,10 @@ package io.sealflow.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.RecordVersions;
-import io.sealflow.protocol.time.TimeMapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

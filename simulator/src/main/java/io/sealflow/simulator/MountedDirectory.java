@@ -161,6 +161,11 @@ final class MountedDirectory implements Disk {
     return disk.getFreeBytes();
   }
 
+  @Override
+  public long measureUsedBytes() {
+    return directory.getSize();
+  }
+
   private void scheduleSync(StoredEntry entry, Runnable commit, Runnable onDurable) {
     long minNanos = lastSyncNanos.getOrDefault(entry, 0L);
     lastSyncNanos.put(entry, disk.scheduleSync(loop, minNanos, commit, onDurable));

@@ -1,6 +1,6 @@
 package io.sealflow.simulator;
 
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.env.MessageDispatcher;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;

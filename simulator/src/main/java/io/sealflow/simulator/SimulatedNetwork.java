@@ -1,6 +1,6 @@
 package io.sealflow.simulator;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;

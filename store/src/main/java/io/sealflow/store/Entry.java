@@ -1,7 +1,7 @@
 package io.sealflow.store;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,6 @@
 package io.sealflow.store;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.protocol.wire.Checksums;

@@ -1,6 +1,6 @@
 package io.sealflow.store;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.wire.Checksums;

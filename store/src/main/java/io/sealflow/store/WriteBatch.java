@@ -1,6 +1,6 @@
 package io.sealflow.store;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

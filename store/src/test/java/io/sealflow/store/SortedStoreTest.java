@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.engine.ShardRange;

@@ -31,17 +31,14 @@ class ArchitectureTest {
   @Test
   void analyzerKnowsNothingOfTheRuntime() {
     checkIndependence(new String[] {"api", "model", "analyzer"}, "operators", "planner", "engine");
-    // These packages are the module columnar, with the lookup tables and time mappings of the
-    // model.
+    // The package protocol.batch is in the module columnar. The client's API fixes its name.
     noClasses()
         .that()
         .resideInAnyPackage(toPatterns("api", "model", "analyzer"))
         .should()
         .dependOnClassesThat(
             resideInAPackage("io.sealflow.protocol..")
-                .and(
-                    resideOutsideOfPackages(
-                        "io.sealflow.protocol.batch", "io.sealflow.protocol.time")))
+                .and(resideOutsideOfPackages("io.sealflow.protocol.batch")))
         .check(CLASSES);
   }
 
@@ -49,7 +46,7 @@ class ArchitectureTest {
   void runtimeTakesItsCoordinationFromTheTopologyAlone() {
     checkIndependence(
         new String[] {
-          "protocol", "logclient", "storage", "store", "controller", "worker", "client"
+          "columnar", "protocol", "logclient", "storage", "store", "controller", "worker", "client"
         },
         "model",
         "analyzer",
@@ -73,7 +70,8 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            toPatterns("protocol", "logclient", "storage", "store", "controller", "worker"))
+            toPatterns(
+                "columnar", "protocol", "logclient", "storage", "store", "controller", "worker"))
         .and()
         .resideOutsideOfPackage("io.sealflow.controller.ratis..")
         .and()

@@ -1,5 +1,6 @@
 package io.sealflow.system;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveKeys;
@@ -13,7 +14,6 @@ import io.sealflow.protocol.archive.UploadId;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Timestamps;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.LogEntry;

@@ -60,8 +60,7 @@ final class Browser implements AutoCloseable {
 
   @Override
   public void close() {
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly().onExit().join();
+    ChildProcess.killProcessTree(process);
   }
 
   private JsonNode sendCommand(String method, Map<String, Object> parameters) throws IOException {

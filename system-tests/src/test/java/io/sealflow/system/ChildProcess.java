@@ -78,8 +78,15 @@ final class ChildProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.descendants().forEach(ProcessHandle::destroyForcibly);
-    process.destroyForcibly().onExit().join();
+    killProcessTree(process);
+  }
+
+  /** The id of a process that has exited may be reused, and {@code onExit} would wait for that. */
+  static void killProcessTree(Process process) {
+    if (process.isAlive()) {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   String readError() {

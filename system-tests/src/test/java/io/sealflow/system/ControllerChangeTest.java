@@ -71,6 +71,32 @@ class ControllerChangeTest {
     }
   }
 
+  @Test
+  void threeControllersGrowToFiveThatSurviveRestartBesideSilentOne() throws Exception {
+    try (ControlledCluster started = new ControlledCluster(directory)) {
+      cluster = started;
+      producer = cluster.openProducer("first");
+      closeNextSecond();
+      List<Integer> originalIds = cluster.getControllerIds();
+      try (LocalCluster _ = startControllers(List.of(101, 102))) {
+        cluster.runCommand(0, "cluster status --wait 120s");
+        assertThat(getControllerIds()).hasSize(5);
+        int leaderId = cluster.admin.getStatus().join().leaderId();
+        int silentId = originalIds.contains(leaderId) ? leaderId : originalIds.getFirst();
+        int restartedId = originalIds.get((originalIds.indexOf(silentId) + 1) % originalIds.size());
+
+        cluster.nodes.pause(silentId);
+        cluster.nodes.kill(restartedId);
+        cluster.nodes.restart(restartedId);
+        closeNextSecond();
+
+        cluster.nodes.resume(silentId);
+        cluster.runCommand(0, "cluster status --wait 120s");
+        closeNextSecond();
+      }
+    }
+  }
+
   private LocalCluster startControllers(List<Integer> nodeIds) {
     List<NodeSpec> added = new ArrayList<>();
     List<Integer> ports = LoopbackPorts.findFreePorts(2 * nodeIds.size());

@@ -171,8 +171,8 @@ class KafkaExportTest {
     broker.createTopic("pending", 1);
     openSubscription("pending", "test").close();
     sendTexts("pending", List.of("first"));
-    String releasedId = "sealflow-" + pipeline.client.getClusterId() + "-pending-pending";
-    try (var producer = broker.createTransactionalProducer(releasedId)) {
+    String legacyId = "sealflow-" + pipeline.client.getClusterId() + "-pending-pending";
+    try (var producer = broker.createTransactionalProducer(legacyId)) {
       producer.beginTransaction();
       producer.send(new ProducerRecord<>("pending", "{\"text\":\"first\"}")).get();
       try (var _ = broker.startConnector(directory, "export", "pending", "pending")) {
@@ -188,11 +188,11 @@ class KafkaExportTest {
 
   @Test
   void continuesWithAPermissionForOnlyTheReleasedTransactionalId() throws Exception {
-    String releasedId = "sealflow-" + pipeline.client.getClusterId() + "-literal-literal";
+    String legacyId = "sealflow-" + pipeline.client.getClusterId() + "-literal-literal";
     AclBinding denial =
         new AclBinding(
             new ResourcePattern(
-                ResourceType.TRANSACTIONAL_ID, releasedId + ":", PatternType.PREFIXED),
+                ResourceType.TRANSACTIONAL_ID, legacyId + ":", PatternType.PREFIXED),
             new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
     broker.admin.createAcls(List.of(denial)).all().get();
     openSubscription("literal", "test").close();

@@ -3,9 +3,9 @@ package io.sealflow.system;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.controller.agent.NodeMessages.NodeReport;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.metadata.Timeline;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -37,15 +37,18 @@ final class NextRelease {
   }
 
   /** Compiles the edited classes into {@code directory}, and returns the release's class path. */
-  static String build(Path directory) throws IOException {
+  static String build(Path directory, int minLevel) throws IOException {
     NextRelease release = new NextRelease(Files.createDirectories(directory));
     release.editSource(
         "protocol",
         SoftwareRelease.class,
         "CURRENT =[^;]*;",
-        "CURRENT = new SoftwareRelease(\"next\", %d, %d);".formatted(LEVEL - 1, LEVEL));
+        "CURRENT = new SoftwareRelease(\"next\", %d, %d);".formatted(minLevel, LEVEL));
     release.addComponent("controller", NodeReport.class);
-    release.addComponent("protocol", Timeline.class);
+    if (minLevel < LEVEL) {
+      // A full stop would compare a stored timeline, which lacks the added value, with a new one.
+      release.addComponent("protocol", Timeline.class);
+    }
     release.addComponent("worker", Manifest.class);
     release.editSource(
         "columnar",

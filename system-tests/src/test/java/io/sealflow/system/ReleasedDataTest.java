@@ -51,7 +51,7 @@ final class ReleasedDataTest {
       AdminClient admin = client.getAdminClient();
       if (archive.startsWith("c5113af")) {
         assertCursorsNeedAcceptance(client, released.fixture());
-        admin.acceptReleasedCursors().join();
+        admin.acceptLegacyCursors().join();
       }
       if (archive.endsWith("stopped.zip")) {
         // The other clusters get input during their switch.

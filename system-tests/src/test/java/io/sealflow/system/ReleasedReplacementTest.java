@@ -47,7 +47,7 @@ final class ReleasedReplacementTest {
               released.clusterFile());
 
       assertThat(result.status()).as(result.toString()).isZero();
-      admin.acceptReleasedCursors().join();
+      admin.acceptLegacyCursors().join();
       ReleasedClients.finishAndCheck(client, released.fixture());
       cluster.checkRunning();
     }

@@ -53,7 +53,9 @@ class RestoreTest {
         String earlyCursor = readCursor(old, "--limit=1", "--subscription=payouts");
         String reader = run(old, "credentials", "--role=consumer", "--name=reader").strip();
         run(old, "credentials", "revoke", reader);
-        assertThat(postNote(old, 0).status()).isEqualTo(200);
+        assertThat(postNote(old, "0", 0).status()).isEqualTo(200);
+        assertThat(postNote(old, "removed", 0).status()).isEqualTo(200);
+        run(old, "producers", "remove", "notes", "removed");
         assertThat(run(old, "cluster", "backup"))
             .contains("s3://" + S3Server.BUCKET + "/archive/restore-points/");
         assertThat(run(old, "cluster", "status")).contains("the latest restore point is");
@@ -65,7 +67,9 @@ class RestoreTest {
         Files.writeString(events, createRow(1, HOUR, 2), StandardOpenOption.APPEND);
         run(old, "produce", "events", events, "--seal-before", 2 * HOUR);
         String lateCursor = readCursor(old, "--limit=3");
-        assertThat(postNote(old, 1).status()).isEqualTo(200);
+        assertThat(postNote(old, "0", 1).status()).isEqualTo(200);
+        assertThat(postNote(old, "late", 0).status()).isEqualTo(200);
+        assertThat(postNote(old, "removed", 1).status()).isEqualTo(200);
         assertThat(execute(old, "cluster", "backup").error())
             .contains("belongs to another cluster");
         cluster.getNodes().forEach(node -> cluster.kill(node.id()));
@@ -76,7 +80,8 @@ class RestoreTest {
         assertThat(run(restored, "consume", "totals", "--subscription=payouts"))
             .contains("\"total_cents\":20,", "\"total_cents\":3,")
             .hasLineCount(2);
-        checkResendWithoutToken(restored);
+        checkResendsWithoutToken(restored);
+        checkProduceSkipsNoLostEvents(restored);
         run(restored, "cluster", "backup");
       } finally {
         execute(restored, "cluster", "stop");
@@ -113,7 +118,7 @@ class RestoreTest {
             "256MiB",
             "java_options",
             CREDENTIAL_OPTIONS);
-    return new ClusterLayout(1, 3, 3, 1, settings, ClusterLayout.Sharing.PROCESSES, 0);
+    return new ClusterLayout(1, 3, 3, 2, settings, ClusterLayout.Sharing.PROCESSES, 0);
   }
 
   private static void copyConfiguration(Path source, Path target, ClusterLayout layout)
@@ -130,30 +135,65 @@ class RestoreTest {
     }
   }
 
-  private static void checkResendWithoutToken(Path restored) throws Exception {
-    assertThat(postToNotes(restored, "seal", "{\"before\":\"end\"}").body())
-        .contains("PRODUCER_FENCED", "sequence number 1 on");
-    assertThat(postNote(restored, 2).body()).contains("PRODUCER_FENCED", "sequence number 1 on");
-    assertThat(postNote(restored, 1).status()).isEqualTo(200);
-    assertThat(postNote(restored, 5).status()).isEqualTo(200);
-    assertThat(run(restored, "consume", "notes")).hasLineCount(3);
+  private static void checkResendsWithoutToken(Path restored) throws Exception {
+    checkResendWithoutToken(restored, "0", 1, 1);
+    checkResendWithoutToken(restored, "late", 0, 0);
+    checkResendWithoutToken(restored, "removed", 1, 1);
+    assertThat(run(restored, "consume", "notes")).hasLineCount(8);
+  }
+
+  private static void checkResendWithoutToken(
+      Path restored, String name, long lostSequence, int resendingGatewayIndex) throws Exception {
+    String advice = "sequence number " + lostSequence + " on";
+    assertThat(postToNotes(restored, 0, name + "/seal", "{\"before\":\"end\"}").body())
+        .contains("PRODUCER_FENCED", advice);
+    assertThat(postNote(restored, name, lostSequence + 1).body())
+        .contains("PRODUCER_FENCED", advice);
+    assertThat(postNote(restored, resendingGatewayIndex, name, lostSequence).status())
+        .isEqualTo(200);
+    assertThat(postNote(restored, name, 5).status()).isEqualTo(200);
+  }
+
+  private void checkProduceSkipsNoLostEvents(Path restored) throws IOException {
+    Path notes = Files.writeString(directory.resolve("notes.jsonl"), "{\"id\":1}\n");
+    assertThat(
+            execute(restored, "produce", "notes", notes, "--producer=file", "--first-sequence=9")
+                .error())
+        .contains("restored", "sequence number 0 on", "--skip-lost-events");
+    assertThat(
+            run(
+                restored,
+                "produce",
+                "notes",
+                notes,
+                "--producer=file",
+                "--first-sequence=9",
+                "--skip-lost-events"))
+        .startsWith("1 saved");
   }
 
   /** Sends one event under a name that is never opened, and so has no session token. */
-  private static GatewayClient.Reply postNote(Path directory, long sequence) throws Exception {
-    return postToNotes(directory, "events?first_sequence=" + sequence, "{\"id\":1}\n");
+  private static GatewayClient.Reply postNote(Path directory, String name, long sequence)
+      throws Exception {
+    return postNote(directory, 0, name, sequence);
   }
 
-  private static GatewayClient.Reply postToNotes(Path directory, String endpoint, String body)
-      throws Exception {
+  private static GatewayClient.Reply postNote(
+      Path directory, int gatewayIndex, String name, long sequence) throws Exception {
+    return postToNotes(
+        directory, gatewayIndex, name + "/events?first_sequence=" + sequence, "{\"id\":1}\n");
+  }
+
+  private static GatewayClient.Reply postToNotes(
+      Path directory, int gatewayIndex, String endpoint, String body) throws Exception {
     ClusterFile cluster = ClusterFile.read(directory);
     NodeSpec gateway =
         cluster.nodes().stream()
             .filter(node -> node.roles().contains(NodeRole.GATEWAY))
-            .findFirst()
-            .orElseThrow();
+            .toList()
+            .get(gatewayIndex);
     return new GatewayClient(gateway, cluster.getCredentialFile("admin"))
-        .post("/v1/sources/notes/producers/0/" + endpoint, body);
+        .post("/v1/sources/notes/producers/" + endpoint, body);
   }
 
   private static String createRow(long merchantId, long time, long cents) {

@@ -1,5 +1,6 @@
 package io.sealflow.system;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -57,7 +58,7 @@ class RollingUpgradeTest {
 
   @Test
   void nodesGoBackUntilTheUpgradeIsFinishedAndNoEventIsLost() throws Exception {
-    next = NextRelease.build(directory.resolve("next"));
+    next = NextRelease.build(directory.resolve("next"), NextRelease.LEVEL - 1);
     createCluster();
     ChildProcess oldLoad = startLoad(OLD, "old");
     ChildProcess nextLoad = startLoad(next, "next");
@@ -107,6 +108,57 @@ class RollingUpgradeTest {
     assertSinks(Map.of("old", oldCount, "next", nextCount));
   }
 
+  @Test
+  void releaseWithoutRunningLevelConvertsNoDirectoryBeforeFullStop() throws Exception {
+    next = OLD;
+    createCluster();
+    String later = NextRelease.build(directory.resolve("later"), NextRelease.LEVEL);
+    stopNode("a");
+    Path identityFile = directory.resolve("data/a/identity");
+    String identity = Files.readString(identityFile);
+
+    assertThat(runCommand(later, "node a").error()).contains("feature level", "is unchanged");
+    assertThat(identityFile).hasContent(identity);
+    startNode("a", OLD);
+    waitUntilLive();
+
+    nodes.values().forEach(ChildProcess::close);
+    next = later;
+    for (String name : NODES) {
+      startNode(name, later);
+    }
+    waitUntilLive();
+    assertThat(Files.readString(identityFile)).isNotEqualTo(identity);
+  }
+
+  @Test
+  void nodesGoBackAfterRestoreWithNextRelease() throws Exception {
+    next = NextRelease.build(directory.resolve("next"), NextRelease.LEVEL - 1);
+    createCluster("archive: '" + directory.resolve("archive").toUri() + "'");
+    Path events =
+        Files.writeString(directory.resolve("events.csv"), "sender,id,time\nold,7,1000\n");
+    requireCommand(OLD, "produce events " + events + " --producer old");
+    requireCommand(OLD, "cluster backup");
+    for (String name : NODES) {
+      stopNode(name);
+    }
+    Files.move(directory.resolve("data"), directory.resolve("lost-disks"));
+    for (String name : NODES) {
+      nodes.put(name, startCommand(next, "node " + name + " --restore"));
+    }
+    waitUntilJoined();
+    // Until these members resend or are removed, the restored cluster is not healthy.
+    requireCommand(next, "producers remove events old next");
+    waitUntilLive();
+
+    for (String name : NODES) {
+      restartNode(name, OLD);
+    }
+
+    assertThat(runCommand(OLD, "cluster upgrade").output()).contains("no upgrade");
+    assertThat(getValues(readSink("unique"), "old", "id")).containsExactly(7L);
+  }
+
   private void assertOldReleaseIsRefused() throws Exception {
     String reason = "too old for the cluster's feature level " + NextRelease.LEVEL;
     assertThat(runCommand(OLD, "cluster status").error()).contains(reason);
@@ -136,8 +188,10 @@ class RollingUpgradeTest {
         });
   }
 
-  private void createCluster() throws Exception {
-    StringBuilder file = new StringBuilder("settings: {memory: 512MiB}\nnodes:\n");
+  private void createCluster(String... settings) throws Exception {
+    String settingsText =
+        Stream.concat(Stream.of("memory: 512MiB"), Stream.of(settings)).collect(joining(", "));
+    StringBuilder file = new StringBuilder("settings: {" + settingsText + "}\nnodes:\n");
     List<Integer> ports = LoopbackPorts.findFreePorts(2 * NODES.size());
     for (int index = 0; index < NODES.size(); index++) {
       file.append(
@@ -184,6 +238,11 @@ class RollingUpgradeTest {
   }
 
   private void waitUntilLive() throws Exception {
+    waitUntilJoined();
+    requireCommand(next, "cluster status --wait 150s");
+  }
+
+  private void waitUntilJoined() throws Exception {
     for (ChildProcess node : nodes.values()) {
       Conditions.waitUntil(
           "the node has joined",
@@ -192,7 +251,6 @@ class RollingUpgradeTest {
             return node.readError().contains("has joined the cluster");
           });
     }
-    requireCommand(next, "cluster status --wait 150s");
   }
 
   /** Waits until the running process of the node has replaced a manifest. */

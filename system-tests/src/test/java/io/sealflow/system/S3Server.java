@@ -72,7 +72,7 @@ final class S3Server implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    ChildProcess.killProcessTree(process);
   }
 
   private boolean tryCreateBucket() {

@@ -13,6 +13,7 @@ import io.sealflow.client.Producer;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.env.NodeRole;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -155,6 +156,39 @@ class SmallHeapTest {
       assertThat(pipeline.readDrained("repeats"))
           .map(List::getFirst)
           .containsExactlyInAnyOrderElementsOf(expectedKeys);
+    }
+  }
+
+  /** Each worker has 96 replicas, and each of their streams gets at least one chunk. */
+  @Test
+  void backlogOfManyShardsEndsNoWorker() throws InterruptedException {
+    String text =
+        """
+        pipeline: labels
+        sources:
+          events: {fields: {key: string, label: string}, producers: 6}
+        components:
+          by_key: {type: sequence, input: events, by: [key]}
+          by_label: {type: sequence, input: events, by: [label]}
+          unique: {type: deduplicate, input: events, by: [key, label], force_order: true}
+        sinks: [{stream: by_key, key: [key]}, {stream: by_label, key: [label]}, {stream: unique, key: [key, label]}]
+        """;
+    int rowCount = 420_000;
+    ClusterLayout layout = new ClusterLayout(3, 3, 3, 0, Map.of("memory", "192MiB"));
+    try (var pipeline = new DeployedPipeline(LocalCluster.start(directory, layout), text, 16)) {
+      List<Producer> producers = pipeline.openProducers("events", 6);
+      List<Integer> workers = pipeline.getNodeIds(NodeRole.WORKER);
+      workers.forEach(pipeline.cluster::kill);
+      for (int from = 0; from < rowCount; from += KEYS_PER_BATCH) {
+        BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
+        LongStream.range(from, from + KEYS_PER_BATCH)
+            .forEach(key -> batch.addRow(List.of("%030d".formatted(key), formatKey(key))));
+        producers.get(from / KEYS_PER_BATCH % 6).sendBatch(batch.build()).join();
+      }
+
+      workers.forEach(pipeline.cluster::restart);
+
+      assertThat(pipeline.readDrained("unique")).hasSize(rowCount);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.sealflow.transport;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.FeatureLevelException;

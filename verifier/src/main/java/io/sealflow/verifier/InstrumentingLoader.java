@@ -2,8 +2,6 @@ package io.sealflow.verifier;
 
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.AbortPoints;
-import io.sealflow.operators.guard.MutationTracker;
-import io.sealflow.operators.guard.PortableDefaults;
 import io.sealflow.operators.guard.PortableInstrumentation;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,9 +40,7 @@ final class InstrumentingLoader extends ClassLoader {
           "io.sealflow.api.",
           "org.slf4j.",
           SimulatedClock.class.getName(),
-          AbortPoints.class.getName(),
-          PortableDefaults.class.getName(),
-          MutationTracker.class.getName());
+          AbortPoints.class.getPackageName() + ".");
 
   private final ClassLoader source;
   private final Set<Object> constants = new LinkedHashSet<>();

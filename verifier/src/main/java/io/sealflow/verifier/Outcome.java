@@ -50,7 +50,11 @@ record Outcome(Map<String, List<String>> records, List<Throwable> failures) {
         switch (step.input()) {
           case Step.RESTART ->
               CallbackMonitor.runGuarded(
-                  policy, signature.name(), "a codec", instances.getLast()::restartComponent);
+                  policy,
+                  factory.getDefaults(),
+                  signature.name(),
+                  "a codec",
+                  instances.getLast()::restartComponent);
           case Step.SPLIT -> instances.add(harnesses.get());
           default -> instances.getLast().getOperator().process(step.input(), Rows.of(step.row()));
         }
@@ -59,7 +63,11 @@ record Outcome(Map<String, List<String>> records, List<Throwable> failures) {
         CustomOperator target = (CustomOperator) instances.getFirst().getOperator();
         CustomOperator source = (CustomOperator) instances.getLast().getOperator();
         CallbackMonitor.runGuarded(
-            policy, signature.name(), "merge", () -> target.mergeState(source));
+            policy,
+            factory.getDefaults(),
+            signature.name(),
+            "merge",
+            () -> target.mergeState(source));
       }
       instances.getFirst().closePartitions();
     } catch (PoisonRecordException exception) {

@@ -14,6 +14,7 @@ import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
@@ -174,6 +175,15 @@ public final class PlantedComponents {
     @Override
     public void onRecord(Row row, State state) {
       emitValue(LocalDate.now(ZoneOffset.UTC).getYear());
+    }
+  }
+
+  /** Is correct: the calls that look up zones are rewritten, but read no clock. */
+  public static class ZoneLookup extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(TimeZone.getTimeZone("Asia/Tokyo").getOffset(0));
+      emitValue(ZoneId.getAvailableZoneIds().size());
     }
   }
 

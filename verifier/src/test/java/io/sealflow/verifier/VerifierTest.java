@@ -99,6 +99,14 @@ class VerifierTest {
   }
 
   @Test
+  void lookupsOfTimeZonesPass() {
+    String text = PIPELINE.formatted("ZoneLookup", "events", "CR");
+    VerificationReport report = verify(PipelineLoader.loadText(text), 1, 20, Map.of());
+    assertThat(report.isPassed()).as(report.render()).isTrue();
+    assertThat(report.components().getFirst().warnings()).isEmpty();
+  }
+
+  @Test
   void mapSlotIsCommutativeAndMergeable() {
     String text = PIPELINE.formatted("FirstMapped", "events", "OW, final: true, commutative: true");
     VerificationReport report = verify(PipelineLoader.loadText(text), 1, 300, Map.of());

@@ -216,7 +216,9 @@ final class LocalShards {
     ShardContext context = createContext(id);
     ShardHost host =
         new ShardHost(
-            listener -> new ShardContext(node, metadata, feeds, getTopology(), id, listener),
+            listener ->
+                new ShardContext(
+                    node, metadata, feeds, resources.inputBuffer(), getTopology(), id, listener),
             resources,
             context.isChild()
                 ? pipeline.withShardCount(id.stage(), context.getKeyRange().shardCount())
@@ -330,7 +332,14 @@ final class LocalShards {
 
   /** Returns the context of a shard that does not run. */
   private ShardContext createContext(ShardId id) {
-    return new ShardContext(node, metadata, feeds, getTopology(), id, ShardContext.Listener.NONE);
+    return new ShardContext(
+        node,
+        metadata,
+        feeds,
+        resources.inputBuffer(),
+        getTopology(),
+        id,
+        ShardContext.Listener.NONE);
   }
 
   private CheckpointStore createStore(ShardId id) {

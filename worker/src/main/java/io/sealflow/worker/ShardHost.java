@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import io.sealflow.logclient.feed.ChunkBuffer.LostInputException;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.PoisonRecordException;
@@ -542,6 +543,10 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       return action.getAsBoolean();
     } catch (UncheckedIOException e) {
       throw e;
+    } catch (LostInputException e) {
+      LOGGER.warn("{} restarts from its checkpoint: {}", context.getDescription(), e.getMessage());
+      start();
+      return false;
     } catch (CorruptFileException | InternalError e) {
       // The JVM reports an unreadable page of a mapped file as an InternalError.
       if (state instanceof Restoring restoring && restoring.restoration().isInheriting()) {

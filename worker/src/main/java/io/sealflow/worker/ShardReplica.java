@@ -10,10 +10,10 @@ import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.topology.Stage;
 import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.arrival.OutputComparison;
@@ -74,7 +74,6 @@ final class ShardReplica
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
   private final List<UnmatchedLogRows> unmatchedLogRows = new ArrayList<>();
-
   private final CommittedInput committedInput =
       new CommittedInput(this::getFrontier, () -> joinBarriers(OutputLog::createCommitBarrier));
   private final OutputComparison comparison;
@@ -103,7 +102,6 @@ final class ShardReplica
       ReplacedLogs replacedLogs) {
     this.context = context;
     memoryBudget = resources.memory().budget();
-
     long outputBudgetBytes = resources.settings().getOutputBudgetBytes(context);
     maxPendingRows = resources.arrivalLogs().getMaxPendingRows(outputBudgetBytes);
     unmatchedRowLimit =
@@ -115,7 +113,6 @@ final class ShardReplica
     holdsOutput =
         context.getStage().mode().hasWrittenOutputs()
             && !ShardProgram.findCustomComponents(context, pipeline).isEmpty();
-
     arrivalLogs = resources.arrivalLogs();
     engine =
         resources.createEngine(
@@ -123,7 +120,6 @@ final class ShardReplica
             pipeline,
             resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
-    Stage.Mode mode = context.getStage().mode();
     driver = resources.createDriver(context, engine, steps, start, this::getEmittedRowCount);
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
@@ -132,7 +128,7 @@ final class ShardReplica
         outputs.add(replaced);
       } else if (comparedEnds != null) {
         outputs.add(openReadOnlyLog(log, position, comparedEnds.get(outputs.size())));
-      } else if (mode.hasWrittenOutputs()) {
+      } else if (context.getStage().mode().hasWrittenOutputs()) {
         outputs.add(openArrivalLog(log, position));
       } else {
         outputs.add(
@@ -206,7 +202,7 @@ final class ShardReplica
     driver.setFeedbackOnly(isCycleFull);
     Frontier target = comparison.getTarget();
     if (target != null) {
-      return outputs.stream().allMatch(OutputLog::canExceedCredit) && processInput(target);
+      return outputs.stream().allMatch(OutputLog::canExceedCredit) && processInputTo(target);
     }
     boolean mayRead = hasCredit && !(isAtBoundary && comparison.isRequesting());
     return (mayRead && processInput(inputLimit))
@@ -260,7 +256,7 @@ final class ShardReplica
   private boolean processRequiredInput() {
     for (OutputLog output : outputs) {
       Frontier required = output.getRequiredFrontier();
-      if (required != null && processInput(limitStep(required))) {
+      if (required != null && processInputTo(limitStep(required))) {
         return true;
       }
     }
@@ -275,9 +271,23 @@ final class ShardReplica
   }
 
   private boolean lacksSpillSpace() {
-    return memoryBudget.isExhausted(
-            directory, steps.isRunning() ? STEP_MEMORY_FACTOR : INPUT_MEMORY_FACTOR)
-        || (!steps.isRunning() && memoryBudget.awaitsEvictionSpace(directory));
+    return steps.isRunning()
+        ? memoryBudget.isExhausted(directory, STEP_MEMORY_FACTOR)
+            || memoryBudget.awaitsEvictionSpaceInStep(directory, this::getStateMemoryBytes)
+        : memoryBudget.isExhausted(directory, INPUT_MEMORY_FACTOR)
+            || memoryBudget.awaitsEvictionSpace(directory);
+  }
+
+  private long getStateMemoryBytes() {
+    return engine.getStateStatistics().values().stream()
+        .mapToLong(StateStatistics::memoryBytes)
+        .sum();
+  }
+
+  /** A peer waits for {@code target}. An input limit, in contrast, keeps the writer's order. */
+  private boolean processInputTo(Frontier target) {
+    driver.requestInput(target);
+    return processInput(target);
   }
 
   private boolean processInput(@Nullable Frontier limit) {
@@ -361,8 +371,19 @@ final class ShardReplica
   }
 
   boolean hasPendingWork() {
+    return driver.hasPendingInput() || hasPendingOutput();
+  }
+
+  long getStepSliceCount() {
+    return steps.getSliceCount();
+  }
+
+  boolean isDeferringInput() {
+    return driver.isDeferringInput() && !hasPendingOutput();
+  }
+
+  private boolean hasPendingOutput() {
     return steps.isRunning()
-        || driver.hasPendingInput()
         || !isOutputComplete()
         || !joinBarriers(OutputLog::createCommitBarrier).getAsBoolean();
   }

@@ -180,7 +180,9 @@ final class ShardReport {
                 .toList()
             : List.of(),
         isDelayingOutput && state instanceof Running,
-        manifest == null ? 0 : manifest.getSizeBytes());
+        manifest == null ? 0 : manifest.getSizeBytes(),
+        state instanceof Running running && running.replica().isDeferringInput(),
+        state instanceof Running running ? running.replica().getStepSliceCount() : 0);
   }
 
   Stream<ComponentState> getComponentStates(boolean includesKeys) {
@@ -295,7 +297,7 @@ final class ShardReport {
           + ". It continues when the disks of the shard's workers have space for the burst";
     }
     return context.getDescription()
-        + " waits for disk space: its unsealed rows exceed the memory and the disk of node "
+        + " waits for disk space: its state or its unsealed rows exceed the memory and the disk of node "
         + context.node().node().name()
         + ". It continues when space is freed or the disk is enlarged";
   }

@@ -1,10 +1,12 @@
 package io.sealflow.worker;
 
+import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.checkpoint.CheckpointPermits;
 import io.sealflow.worker.input.WindowStateLimit;
+import io.sealflow.worker.shard.InputBuffer;
 import java.util.function.LongSupplier;
 
 /**
@@ -66,6 +68,12 @@ record WorkerMemory(
             MIN_STATE_FACTOR * budgetBytes,
             MAX_STATE_FACTOR * budgetBytes
                 - (double) STATE_MARGIN_BYTES / settings.processWorkerCount());
+  }
+
+  /** Creates the buffer of the node's input. Its limit shrinks with that of the waiting rows. */
+  InputBuffer createInputBuffer(Disk disk, LongSupplier spillSpaceBytes) {
+    return new InputBuffer(
+        pool, spareReadAhead, budget::getCurrentLimitBytes, disk, spillSpaceBytes);
   }
 
   static WorkerMemory create(WorkerSettings settings, LongSupplier spillSpaceBytes) {

@@ -18,6 +18,7 @@ import io.sealflow.worker.input.StepRunner;
 import io.sealflow.worker.input.UnorderedDriver;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.util.concurrent.Executor;
@@ -36,6 +37,7 @@ record WorkerResources(
     ArrivalLogs arrivalLogs,
     LogDependencies dependencies,
     WorkerMemory memory,
+    InputBuffer inputBuffer,
     BooleanSupplier hasSpillSpace,
     ShardScheduler scheduler,
     Executor backgroundExecutor,

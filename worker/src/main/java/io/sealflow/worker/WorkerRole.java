@@ -38,6 +38,7 @@ import io.sealflow.worker.checkpoint.CheckpointUpload;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
 import java.time.Duration;
@@ -107,16 +108,23 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 scheduler::getTotalBusyNanos),
             new LogDependencies(node.node().name(), metadata, feeds, writers),
             memory,
+            memory.createInputBuffer(node.disk(), this::getSpillSpaceBytes),
             () -> hasSpillSpace,
             scheduler,
             backgroundExecutor,
             StateExecutors.create(backgroundExecutor, memory.writeBuffers()));
-    feeds.setSpareReadAhead(memory.spareReadAhead());
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
     resources.dependencies().monitorDependencies(readDependencies(node));
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
+  }
+
+  /** Returns the size of the files of all shards on {@code disk}, which is a node's. */
+  public static long measureShardBytes(Disk disk) {
+    return disk.listNames().contains(SHARDS_DIRECTORY)
+        ? disk.openDirectory(SHARDS_DIRECTORY).measureUsedBytes()
+        : 0;
   }
 
   /** Returns the dependencies of the shards on the disk of {@code node}. */
@@ -308,6 +316,9 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     samples.add("sealflow_worker_mismatches_total", Map.of(), (double) mismatchCount);
     samples.add("sealflow_worker_writer_takeovers_total", Map.of(), (double) takeoverCount);
     samples.add("sealflow_worker_buffered_bytes", Map.of(), (double) bufferedBytes);
+    InputBuffer input = resources.inputBuffer();
+    samples.add("sealflow_worker_input_memory_bytes", Map.of(), (double) input.getHeapBytes());
+    samples.add("sealflow_worker_input_disk_bytes", Map.of(), (double) input.getDiskBytes());
     samples.add(
         "sealflow_worker_reserved_bytes",
         Map.of(),

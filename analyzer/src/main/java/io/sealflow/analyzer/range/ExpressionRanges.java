@@ -10,6 +10,7 @@ import io.sealflow.model.expression.Expression.ComparisonOperator;
 import io.sealflow.model.expression.Expression.FieldReference;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.protocol.batch.Timestamps;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -142,23 +143,8 @@ public record ExpressionRanges(
       return mayOverflow(call);
     }
     return hasWideOperand(call)
-        || switch (call.function()) {
-          case ABS -> isInteger(call.type()) && mayOverflow(call);
-          case ROUND,
-              SQRT,
-              EXP,
-              LN,
-              LOG10,
-              POWER,
-              SUBSTRING,
-              ASIN,
-              ACOS,
-              DEGREES,
-              SPLIT_PART,
-              REGEXP_REPLACE ->
-              true;
-          default -> false;
-        };
+        || call.function().hasRestrictedDomain()
+        || (call.function() == ScalarFunction.ABS && isInteger(call.type()) && mayOverflow(call));
   }
 
   static boolean isInteger(FieldType type) {

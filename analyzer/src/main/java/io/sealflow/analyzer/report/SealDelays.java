@@ -1,9 +1,9 @@
 package io.sealflow.analyzer.report;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Source;
-import io.sealflow.protocol.time.TimeMapping;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.zone.ZoneRules;

@@ -1,6 +1,6 @@
 package io.sealflow.cli.backtest;
 
-import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.LegacyBundles;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
@@ -46,7 +46,7 @@ record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
    * the rules of the release that deployed that, which decide ties.
    */
   Bundle inheritRules(Bundle bundle) {
-    Bundle deployed = ReleasedBundles.addMissingPlan(metadata.decodeBundle());
+    Bundle deployed = LegacyBundles.addMissingPlan(metadata.decodeBundle());
     Bundle inherited = DeployedPrecisions.inheritPrecisions(deployed, getSources(), bundle);
     RuleVersion rules = StoredPlans.readRules(deployed);
     Bundle withDeployedOptions =

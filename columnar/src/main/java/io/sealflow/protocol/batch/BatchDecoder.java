@@ -1,7 +1,7 @@
 package io.sealflow.protocol.batch;
 
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

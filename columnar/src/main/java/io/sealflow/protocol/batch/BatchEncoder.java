@@ -1,7 +1,7 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;

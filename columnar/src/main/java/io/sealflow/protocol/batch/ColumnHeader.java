@@ -1,7 +1,7 @@
 package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 
 /**
  * The positions and the packing of one encoded column. Mutable, so that a decoder needs only one.

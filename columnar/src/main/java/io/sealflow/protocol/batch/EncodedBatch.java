@@ -2,9 +2,9 @@ package io.sealflow.protocol.batch;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 
 /**
  * The parsed headers of a batch that {@link BatchCodec} encoded. Parsing does not touch the values.

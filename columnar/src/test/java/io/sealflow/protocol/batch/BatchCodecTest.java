@@ -3,7 +3,7 @@ package io.sealflow.protocol.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

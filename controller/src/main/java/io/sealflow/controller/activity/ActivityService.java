@@ -42,6 +42,7 @@ public final class ActivityService {
   private final SealProgress progress;
   private final OutputEnds outputEnds;
   private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+  private final Map<Integer, DelayTrend> trendsByStage = new HashMap<>();
   private final Deque<ActivitySample> samples = new ArrayDeque<>();
 
   public ActivityService(LeaderContext context, SealProgress progress, ShardReports shardReports) {
@@ -57,7 +58,7 @@ public final class ActivityService {
             call.reply(new ActivityHistory(SAMPLE_PERIOD.toMillis(), List.copyOf(samples))));
     context
         .getProblems()
-        .addFinder(Problem.Kind.LAG, () -> new LagCauses(context).describe(findDelayedShards()));
+        .addFinder(Problem.Kind.LAG, () -> new LagCauses(context).describe(findProblemShards()));
     context.getLoop().scheduleRepeating(SAMPLE_PERIOD, this::takeSample);
   }
 
@@ -85,20 +86,31 @@ public final class ActivityService {
     return reportsByNode.values().stream().map(Report::activity).toList();
   }
 
+  private List<LaggingShard> findProblemShards() {
+    return findLaggingShards().stream()
+        .filter(
+            shard -> {
+              DelayTrend trend = trendsByStage.get(shard.getActivity().stage());
+              return shard.getDelayMillis() >= ActivityRequests.PROBLEM_DELAY.toMillis()
+                  || (trend != null && trend.hasGrown());
+            })
+        .toList();
+  }
+
   /** Returns the shards that have no quorum of current replicas. */
-  private List<DelayedShard> findDelayedShards() {
-    Map<List<Integer>, List<DelayedShard.Replica>> replicasByShard = new HashMap<>();
+  private List<LaggingShard> findLaggingShards() {
+    Map<List<Integer>, List<LaggingShard.Replica>> replicasByShard = new HashMap<>();
     for (ReportActivity report : getReports()) {
       for (ShardActivity shard : report.delayedShards()) {
         replicasByShard
             .computeIfAbsent(List.of(shard.stage(), shard.shard()), _ -> new ArrayList<>())
-            .add(new DelayedShard.Replica(report.nodeId(), shard));
+            .add(new LaggingShard.Replica(report.nodeId(), shard));
       }
     }
-    List<DelayedShard> shards = new ArrayList<>();
+    List<LaggingShard> shards = new ArrayList<>();
     for (ShardPlacement placement : metadata.getActivePlacements()) {
       List<Integer> liveIds = placement.nodes().stream().filter(metadata::isLive).toList();
-      List<DelayedShard.Replica> delayed =
+      List<LaggingShard.Replica> delayed =
           replicasByShard
               .getOrDefault(List.of(placement.stage(), placement.shard()), List.of())
               .stream()
@@ -108,8 +120,8 @@ public final class ActivityService {
       int decisiveIndex = Replication.QUORUM - 1 - (liveIds.size() - delayed.size());
       if (decisiveIndex >= 0 && decisiveIndex < delayed.size()) {
         List<Integer> currentIds = new ArrayList<>(liveIds);
-        currentIds.removeAll(delayed.stream().map(DelayedShard.Replica::nodeId).toList());
-        shards.add(new DelayedShard(delayed.subList(decisiveIndex, delayed.size()), currentIds));
+        currentIds.removeAll(delayed.stream().map(LaggingShard.Replica::nodeId).toList());
+        shards.add(new LaggingShard(delayed.subList(decisiveIndex, delayed.size()), currentIds));
       }
     }
     return shards;
@@ -120,10 +132,12 @@ public final class ActivityService {
     for (ReportActivity report : getReports()) {
       report.eventRates().forEach((log, rate) -> rates.merge(log, rate, Math::max));
     }
+    List<LaggingShard> lagging = findLaggingShards();
+    updateTrends(lagging);
     samples.add(
         new ActivitySample(
             rates.values().stream().mapToDouble(Double::doubleValue).sum(),
-            findDelayedShards().stream().mapToLong(DelayedShard::getDelayMillis).max().orElse(0),
+            lagging.stream().mapToLong(LaggingShard::getDelayMillis).max().orElse(0),
             metadata.getNodes().stream()
                 .filter(NodeRecord::live)
                 .mapToDouble(node -> context.getLoads().getBusyShare(node.spec().id(), LOAD_WINDOW))
@@ -132,5 +146,17 @@ public final class ActivityService {
     if (samples.size() > MAX_SAMPLE_COUNT) {
       samples.removeFirst();
     }
+  }
+
+  private void updateTrends(List<LaggingShard> lagging) {
+    Map<Integer, Long> delaysByStage = new HashMap<>();
+    metadata.getActivePlacements().forEach(placement -> delaysByStage.put(placement.stage(), 0L));
+    lagging.forEach(
+        shard ->
+            delaysByStage.merge(shard.getActivity().stage(), shard.getDelayMillis(), Math::max));
+    trendsByStage.keySet().retainAll(delaysByStage.keySet());
+    delaysByStage.forEach(
+        (stage, delayMillis) ->
+            trendsByStage.computeIfAbsent(stage, _ -> new DelayTrend()).addSample(delayMillis));
   }
 }

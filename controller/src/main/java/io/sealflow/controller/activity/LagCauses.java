@@ -2,7 +2,6 @@ package io.sealflow.controller.activity;
 
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeLoads;
-import io.sealflow.protocol.control.ActivityRequests;
 import io.sealflow.protocol.control.ActivityRequests.ShardActivity;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
@@ -38,23 +37,22 @@ final class LagCauses {
     loads = context.getLoads();
   }
 
-  Stream<String> describe(List<DelayedShard> shards) {
-    Map<Integer, DelayedShard> slowestByStage =
+  Stream<String> describe(List<LaggingShard> shards) {
+    Map<Integer, LaggingShard> slowestByStage =
         shards.stream()
-            .filter(shard -> shard.getDelayMillis() >= ActivityRequests.PROBLEM_DELAY.toMillis())
             .collect(
                 Collectors.toMap(
                     shard -> shard.getActivity().stage(),
                     shard -> shard,
-                    BinaryOperator.maxBy(Comparator.comparingLong(DelayedShard::getDelayMillis)),
+                    BinaryOperator.maxBy(Comparator.comparingLong(LaggingShard::getDelayMillis)),
                     TreeMap::new));
     return slowestByStage.values().stream()
-        .filter(shard -> !followsDelayedStage(shard, slowestByStage))
+        .filter(shard -> !followsLaggingStage(shard, slowestByStage))
         .map(this::describeShard);
   }
 
   /** Stages are in topological order, so the first of a cycle is still named. */
-  private boolean followsDelayedStage(DelayedShard shard, Map<Integer, DelayedShard> delayed) {
+  private boolean followsLaggingStage(LaggingShard shard, Map<Integer, LaggingShard> delayed) {
     Topology topology = Objects.requireNonNull(metadata.getTopology());
     int stageIndex = shard.getActivity().stage();
     return shard.getActivity().busyShare() < DOMINANT_SHARE
@@ -65,7 +63,7 @@ final class LagCauses {
             .anyMatch(earlier -> earlier < stageIndex && delayed.containsKey(earlier));
   }
 
-  private String describeShard(DelayedShard shard) {
+  private String describeShard(LaggingShard shard) {
     ShardActivity activity = shard.getActivity();
     Stage stage = Objects.requireNonNull(metadata.getTopology()).stages().get(activity.stage());
     return "Shard %d of stage '%s' is %d s behind, and delays what follows it. %s"
@@ -76,7 +74,7 @@ final class LagCauses {
             describeCause(shard, stage));
   }
 
-  private String describeCause(DelayedShard shard, Stage stage) {
+  private String describeCause(LaggingShard shard, Stage stage) {
     List<NodeRecord> workers =
         shard.replicas().stream()
             .map(replica -> Objects.requireNonNull(metadata.getNode(replica.nodeId())))

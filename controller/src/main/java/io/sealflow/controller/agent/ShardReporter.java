@@ -72,6 +72,8 @@ final class ShardReporter {
         hasProgress ? status.cuts() : null,
         hasProgress ? status.recordEnds() : List.of(),
         status.isDelayingOutput(),
-        status.checkpointBytes());
+        status.checkpointBytes(),
+        false,
+        0);
   }
 }

@@ -80,6 +80,7 @@ final class ShardStallDetector {
         status.inputs().stream().flatMapToLong(input -> Arrays.stream(input.offsets())).sum();
     return status.appliedStep()
         + status.rebuildProgress()
+        + status.stepSliceCount()
         + status.outputs().stream().mapToLong(LogPosition::offset).sum()
         + (awaitsStep(status) ? 0 : inputSum);
   }

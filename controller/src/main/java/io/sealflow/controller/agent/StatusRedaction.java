@@ -73,6 +73,12 @@ public final class StatusRedaction {
         shard.rebuildProgress(),
         shard.busyNanos(),
         null,
-        shard.alarm() == null ? null : ALARM);
+        shard.alarm() == null ? null : ALARM,
+        null,
+        List.of(),
+        false,
+        0,
+        shard.isDeferringInput(),
+        shard.stepSliceCount());
   }
 }

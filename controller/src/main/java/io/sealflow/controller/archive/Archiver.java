@@ -48,6 +48,7 @@ final class Archiver implements TruncationHold {
   private final LogEndReader endReader;
   private final ProducerStateReader stateReader;
   private final CheckpointCopier checkpoints;
+  private final SwitchDelay switchDelay;
   private final Consumer<String> onFailure;
   private final List<RestorePoint> points;
   private final Set<String> missingKeys = new HashSet<>();
@@ -82,6 +83,7 @@ final class Archiver implements TruncationHold {
     recentPoints.forEach(this::addPoint);
     checkpoints =
         new CheckpointCopier(context, reports, uploads, List.copyOf(pointCheckpoints.values()));
+    switchDelay = new SwitchDelay(context, checkpoints);
     clockOriginNanos =
         context.getLoop().getMonotonicNanos()
             - TimeUnit.MILLISECONDS.toNanos(points.isEmpty() ? 0 : points.getLast().clockMillis());
@@ -102,6 +104,11 @@ final class Archiver implements TruncationHold {
   @Override
   public boolean isPaused() {
     return isCapturing;
+  }
+
+  @Override
+  public boolean shouldDelaySwitch() {
+    return switchDelay.shouldDelaySwitch();
   }
 
   @Override
@@ -130,6 +137,7 @@ final class Archiver implements TruncationHold {
     List<ArchivedCheckpoint> copies = checkpoints.getUsableCheckpoints();
     copies.forEach(copy -> nextCheckpoints.put(copy.getShardKey(), copy));
     Set<String> replacedKeys = Set.copyOf(missingKeys);
+    long startNanos = context.getLoop().getMonotonicNanos();
     isCapturing = true;
     return CompletableFuture.completedFuture(
             new PointCapture(
@@ -141,6 +149,7 @@ final class Archiver implements TruncationHold {
         .thenApply(
             point -> {
               addPoint(point);
+              switchDelay.recordPoint(startNanos);
               missingKeys.removeAll(replacedKeys);
               startCleaning();
               return point;

@@ -96,6 +96,12 @@ final class CheckpointCopier {
         .flatMap(file -> file.contents().streamKeys());
   }
 
+  /** Returns whether the upload for a shard without a usable copy runs, and has not failed yet. */
+  boolean isUploadingFirstCopy() {
+    return shards.values().stream()
+        .anyMatch(shard -> shard.latest == null && shard.isUploading && shard.failureCount == 0);
+  }
+
   /** Returns why the uploads of a shard keep failing, if those of any do. */
   Optional<String> findLastingFailure() {
     return shards.values().stream()

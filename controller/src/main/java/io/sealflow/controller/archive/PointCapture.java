@@ -19,6 +19,8 @@ import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ProducerInputs;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RecordKey.Kind;
 import io.sealflow.protocol.metadata.Resharding;
@@ -32,6 +34,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -45,6 +48,7 @@ import java.util.stream.Stream;
  *   outputs and cuts, from the sinks to the sources
  *     metadata, with the seal steps
  *       producers' logs
+ *         the inputs of {@code produce}, which are stored before their events
  * </pre>
  *
  * Truncation must pause meanwhile.
@@ -81,7 +85,7 @@ final class PointCapture {
   private final Map<LogId, Long> logEnds = new TreeMap<>();
   private final Map<LogId, Long> deliveredEnds = new TreeMap<>();
   private final Map<LogId, LogMessages.Checkpoint> producerStates = new TreeMap<>();
-  private final ClusterMetadata captured = new ClusterMetadata();
+  private ClusterMetadata captured = new ClusterMetadata();
 
   /** {@code earlierEnds} are those of the previous restore point. */
   PointCapture(
@@ -227,7 +231,48 @@ final class PointCapture {
         throw new ArchiveException("log " + log.id() + " was truncated beyond its known state");
       }
     }
-    return captureEnds(logs.stream().map(WrittenLog::id).toList());
+    return captureSourceEnds(logs);
+  }
+
+  /** A changed record of inputs may call events complete, so its log's end is read again. */
+  private CompletableFuture<Void> captureSourceEnds(List<WrittenLog> logs) {
+    return logs.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : captureEnds(logs.stream().map(WrittenLog::id).toList())
+            .thenCompose(_ -> confirmLeadership())
+            .thenCompose(_ -> captureSourceEnds(captureChangedInputs(logs)));
+  }
+
+  /** Returns those of {@code logs} whose captured session has stored its inputs again. */
+  private List<WrittenLog> captureChangedInputs(List<WrittenLog> logs) {
+    List<WrittenLog> changedLogs = new ArrayList<>();
+    Map<RecordKey, MetadataSnapshot.Entry> changes = new TreeMap<>();
+    for (WrittenLog log : logs) {
+      ProducerRecord producer = captured.getProducer(log.id());
+      if (producer == null || log.status() == WrittenLog.Status.CLOSED) {
+        continue;
+      }
+      ProducerInputs earlier =
+          ProducerInputs.getRecord(captured, producer.source(), producer.name());
+      ProducerInputs later = ProducerInputs.getRecord(metadata, producer.source(), producer.name());
+      if (later.revision() == earlier.revision()
+          && Objects.equals(later.externalInput(), earlier.externalInput())) {
+        continue;
+      }
+      if (metadata.getWrittenLog(log.id()).epoch() != log.epoch()) {
+        throw new ArchiveException(
+            "producer '%s' has changed its session and its inputs".formatted(producer.name()));
+      }
+      changedLogs.add(log);
+      changes.put(later.getKey(), new MetadataSnapshot.Entry(captured.getVersion(), later));
+    }
+    if (!changes.isEmpty()) {
+      MetadataSnapshot snapshot = captured.createSnapshot(MetadataScope.NODE);
+      snapshot.entries().forEach(entry -> changes.putIfAbsent(entry.record().getKey(), entry));
+      captured = new ClusterMetadata();
+      captured.installSnapshot(snapshot.withEntries(List.copyOf(changes.values())));
+    }
+    return changedLogs;
   }
 
   private CompletableFuture<Void> captureEnds(List<LogId> logs) {

@@ -2,6 +2,7 @@ package io.sealflow.controller.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.RestoreChunks;
 import io.sealflow.controller.store.Transaction;
@@ -11,7 +12,6 @@ import io.sealflow.protocol.archive.ArchiveException;
 import io.sealflow.protocol.archive.ArchiveOwner;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.UploadId;
-import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -93,12 +93,15 @@ public final class RestoreCoordinator {
     context.getLoop().schedule(RETRY_DELAY, this::attemptRestore);
   }
 
-  /** The id precedes the fence, so that a deposed leader cannot fence its successor. */
+  /**
+   * The id precedes the fence, so that a deposed leader cannot fence its successor. The feature
+   * level stays at its minimum until the restore point supplies it.
+   */
   private CompletableFuture<Void> beginRestore() {
     return metadata.getClusterId() != 0
         ? CompletableFuture.completedFuture(null)
         : commitRecords(
-            new ClusterIdentity(context.getLoop().getRandom().nextLong() | 1),
+            new ClusterIdentity(context.getLoop().getRandom().nextLong() | 1, 0),
             PendingDownloads.UNSELECTED);
   }
 

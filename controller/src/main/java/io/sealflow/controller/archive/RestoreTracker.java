@@ -16,7 +16,9 @@ import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.PendingResend;
-import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.RestoredPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,7 +85,7 @@ final class RestoreTracker {
     if (!producers.isEmpty()) {
       problems.add(
           ("Windows stay open until %d producers have resent what the restore has lost: %s. Start"
-                  + " them, or give up their events with 'sealflow producers remove'.")
+                  + " them, call flushAutoSeal() on one with nothing to resend, or give up their events with 'sealflow producers remove'.")
               .formatted(
                   producers.size(),
                   producers.stream()
@@ -111,13 +113,21 @@ final class RestoreTracker {
   }
 
   private List<String> getAwaitedProducers() {
-    return metadata.getRecords(RecordKey.Kind.PENDING_RESEND, PendingResend.class).stream()
-        .filter(resend -> resend.holdsWindows(metadata))
+    if (ArchiveRestore.findLatest(metadata) == null || metadata.getDeployment() == null) {
+      return List.of();
+    }
+    PipelineVersions versions = metadata.getVersions();
+    return versions.getActive().sources().stream()
+        .filter(source -> PendingResend.holdsWindows(metadata, source))
+        .flatMap(source -> metadata.getProducers(source).stream())
+        .filter(ProducerRecord::isMember)
+        .filter(
+            member ->
+                PendingResend.find(metadata, member) != null
+                    || RestoredPosition.mayResend(metadata, member))
         .map(
-            resend ->
-                metadata.getVersions().topology().sources().get(resend.source()).name()
-                    + "/"
-                    + resend.producer())
+            member ->
+                versions.topology().sources().get(member.source()).name() + "/" + member.name())
         .toList();
   }
 

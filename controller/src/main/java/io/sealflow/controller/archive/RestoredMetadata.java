@@ -25,10 +25,12 @@ import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Resharding;
+import io.sealflow.protocol.metadata.RestoredPosition;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.topology.Stage;
@@ -62,6 +64,7 @@ final class RestoredMetadata {
   private final List<NodeSpec> declaredNodes;
   private final EventLoop loop;
   private final Map<LogId, Long> logEnds = new HashMap<>();
+  private final Map<Long, Long> restoredWriterIds = new HashMap<>();
   private final Map<RecordKey, MetadataSnapshot.Entry> entries = new TreeMap<>();
 
   /** For each role, the number of replicas on each node that has any. */
@@ -94,6 +97,7 @@ final class RestoredMetadata {
             generation,
             point.getKey(),
             point.timeMillis(),
+            loop.getWallClockMillis(),
             point.position().timeline().number(),
             archived.getVersions().getActive().number(),
             getOutputEnds(),
@@ -125,9 +129,12 @@ final class RestoredMetadata {
   /** Returns null for a record that describes the lost nodes. */
   private @Nullable MetadataRecord restoreRecord(MetadataRecord record, long clusterId) {
     return switch (record) {
-      case NodeRecord _, ControllerSet _, PendingDownloads _, PendingResend _ -> null;
+      case NodeRecord _, ControllerSet _, PendingDownloads _, PendingResend _, RestoredPosition _ ->
+          null;
       case ClusterIdentity identity -> new ClusterIdentity(clusterId, identity.featureLevel());
       case WrittenLogRecord(WrittenLog log) -> new WrittenLogRecord(restoreLog(log));
+      // The recovery of the log then records where the session of a running input has ended.
+      case ProducerInputs inputs -> inputs.withWriterId(restoreWriterId(inputs.writerId()));
       case ShardPlacement placement ->
           new ShardPlacement(
               placement.stage(),
@@ -182,19 +189,25 @@ final class RestoredMetadata {
         version,
         isOpen ? log.epoch() + 1 : log.epoch(),
         isOpen ? WrittenLog.Status.RECOVERING : WrittenLog.Status.CLOSED,
-        loop.getRandom().nextLong(),
+        restoreWriterId(log.writerId()),
         segments,
         baseOffset,
         isOpen && state != null ? state.state() : log.baseState());
   }
 
+  /** Returns an id that no lost session has. Equal ids stay equal, and 0 stands for no writer. */
+  private long restoreWriterId(long writerId) {
+    return writerId == 0
+        ? 0
+        : restoredWriterIds.computeIfAbsent(writerId, _ -> loop.getRandom().nextLong() | 1);
+  }
+
   private void addPendingResends() {
     PipelineVersions versions = archived.getVersions();
     for (int index : versions.getActive().sources()) {
-
       for (ProducerRecord producer : archived.getProducers(index)) {
         if (producer.isMember()) {
-          addRecord(new PendingResend(index, producer.name(), loop.getWallClockMillis()));
+          addRecord(new PendingResend(index, producer.name()));
         }
       }
     }

@@ -7,7 +7,7 @@ import io.sealflow.controller.agent.RelayTree;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
-import io.sealflow.controller.leader.ReleasedOutput;
+import io.sealflow.controller.leader.LegacyOutput;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.logclient.control.MetadataFollower;
 import io.sealflow.protocol.call.Done;
@@ -146,7 +146,7 @@ public final class NodeRegistry {
             request.maxHeapBytes(),
             request.previousIncarnation(),
             request.release()));
-    ReleasedOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
+    LegacyOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
     return new Registration(clusterId, request.incarnation(), null);

@@ -9,7 +9,7 @@ import io.sealflow.protocol.control.SubscriptionRequests;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
-import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
+import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
 import io.sealflow.protocol.metadata.Timeline;
 
 /** Starts the {@link Timeline} of a term, and tells consumers whether their history is lost. */
@@ -25,13 +25,13 @@ public final class TimelineService {
     metadata = context.getMetadata();
     context.setCallHandler(SubscriptionRequests.CheckHistory.class, this::checkHistory);
     context.setCallHandler(
-        SubscriptionRequests.AcceptReleasedCursors.class,
+        SubscriptionRequests.AcceptLegacyCursors.class,
         (_, call) ->
             CallTransactions.commitAndReply(
                 context.getStore(),
                 call,
                 transaction -> {
-                  transaction.put(new ReleasedCursorAcceptance());
+                  transaction.put(new LegacyCursorAcceptance());
                   return new Done();
                 }));
     startTimeline();
@@ -64,6 +64,11 @@ public final class TimelineService {
     HistoryChecks.checkCursor(
         context,
         request.position(),
-        isContained -> call.reply(new SubscriptionRequests.HistoryCheck(isContained)));
+        // A restore loses log entries even if it keeps the metadata version.
+        isContained ->
+            call.reply(
+                new SubscriptionRequests.HistoryCheck(
+                    isContained
+                        && ArchiveRestore.listSince(metadata, request.position()).isEmpty())));
   }
 }

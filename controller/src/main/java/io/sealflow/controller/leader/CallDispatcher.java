@@ -1,10 +1,10 @@
 package io.sealflow.controller.leader;
 
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.controller.agent.TimeSlicedExecutor;
 import io.sealflow.controller.consensus.Consensus;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallFailure;

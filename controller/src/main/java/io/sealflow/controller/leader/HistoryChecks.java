@@ -3,7 +3,7 @@ package io.sealflow.controller.leader;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.HistorySummary;
-import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
+import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -29,7 +29,7 @@ public final class HistoryChecks {
   }
 
   /**
-   * Checks a cursor's {@code position}. An unknown one needs the {@link ReleasedCursorAcceptance}.
+   * Checks a cursor's {@code position}. An unknown one needs the {@link LegacyCursorAcceptance}.
    */
   public static void checkCursor(
       LeaderContext context, HistoryPosition position, Consumer<Boolean> onResult) {
@@ -37,7 +37,7 @@ public final class HistoryChecks {
         context,
         history ->
             position.equals(HistoryPosition.UNKNOWN)
-                ? context.getMetadata().getRecordVersion(ReleasedCursorAcceptance.KEY) > 0
+                ? context.getMetadata().getRecordVersion(LegacyCursorAcceptance.KEY) > 0
                 : history.containsPosition(position),
         onResult);
   }

@@ -251,6 +251,8 @@ final class LogController {
       }
       if (next.status() == Status.CLOSED) {
         recordSessionEnd(producer, next, transaction);
+      } else if (getRecord().status() == Status.CLOSED) {
+        LostSessions.storeRestoredPosition(producer, next, context, transaction);
       }
     }
     context

@@ -3,16 +3,25 @@ package io.sealflow.controller.log;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.MetadataStore;
+import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.log.LogRequests;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.PendingResend;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.RestoredPosition;
+import java.time.Duration;
 
-/** Fences the writers of logs that began after the point from which the cluster was restored. */
+/** Tells the writers of a restored cluster that their sessions and events may have been lost. */
 final class LostSessions {
   static final String REASON =
       "the cluster has been restored from its archive; open the producer again, and resend what"
           + " follows its last saved sequence number";
+
+  /** A name that first opens later than this after a restore counts as new, and resends nothing. */
+  private static final Duration MAX_JOINER_DELAY = Duration.ofDays(1);
 
   private LostSessions() {}
 
@@ -28,6 +37,41 @@ final class LostSessions {
     store.commit(
         store.beginTransaction(),
         _ -> call.fail(isKnown(session, metadata) ? Code.UNAVAILABLE : Code.CONFLICT, REASON));
+  }
+
+  /** Stores the end of the name's events if {@code opened} is its first opening since a restore. */
+  static void storeRestoredPosition(
+      ProducerRecord producer, WrittenLog opened, LeaderContext context, Transaction transaction) {
+    ClusterMetadata metadata = context.getMetadata();
+    ArchiveRestore restore = ArchiveRestore.findLatest(metadata);
+    if (restore != null && RestoredPosition.find(metadata, producer) == null) {
+      long elapsedMillis = context.getLoop().getWallClockMillis() - restore.restoreMillis();
+      transaction.put(
+          new RestoredPosition(
+              producer.source(),
+              producer.name(),
+              opened.baseState().lastSequence(),
+              elapsedMillis > MAX_JOINER_DELAY.toMillis()));
+    }
+  }
+
+  /** Returns whether the producer of {@code log} has saved nothing since a restore. */
+  static boolean isResendDue(WrittenLog log, ClusterMetadata metadata) {
+    ProducerRecord producer = metadata.getProducer(log.id());
+    RestoredPosition position = producer == null ? null : RestoredPosition.find(metadata, producer);
+    return position != null && position.lastSequence() == log.baseState().lastSequence();
+  }
+
+  /** Returns the time of the restore whose losses the producer of {@code log} may resend, or 0. */
+  static long getRestoreMillis(WrittenLog log, ClusterMetadata metadata) {
+    ArchiveRestore restore = ArchiveRestore.findLatest(metadata);
+    ProducerRecord producer = metadata.getProducer(log.id());
+    return restore != null
+            && producer != null
+            && (PendingResend.find(metadata, producer) != null
+                || RestoredPosition.mayResend(metadata, producer))
+        ? restore.restoreMillis()
+        : 0;
   }
 
   private static boolean isKnown(LogRequests.Session session, ClusterMetadata metadata) {

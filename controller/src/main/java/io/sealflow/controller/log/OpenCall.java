@@ -11,10 +11,10 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.LogAccess;
-import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.seal.SealLimits;
@@ -59,13 +59,13 @@ record OpenCall(
           roll != null
               || (log.baseState().marks().covers(closure.region())
                   && metadata.getMarkArchive(log.id()).isEmpty());
-      PendingResend resend = PendingResend.find(metadata, log.id());
       call.reply(
           new OpenedSegment(
               open,
               getStartState(log, metadata),
               isComplete ? 0 : metadata.getVersion(),
-              resend == null ? 0 : resend.restoreMillis()));
+              LostSessions.getRestoreMillis(log, metadata),
+              LostSessions.isResendDue(log, metadata)));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {
@@ -163,7 +163,7 @@ record OpenCall(
     if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
       return new ControlException(
           ControlException.Code.CONFLICT,
-          PendingResend.find(metadata, log.id()) == null
+          ArchiveRestore.findLatest(metadata) == null
               ? "a successor has opened log " + log.id()
               : "a successor has opened the log, or " + LostSessions.REASON);
     }

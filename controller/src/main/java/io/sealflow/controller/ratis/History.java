@@ -1,7 +1,7 @@
 package io.sealflow.controller.ratis;
 
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.controller.ratis.RatisMessages.Position;
-import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.wire.RecordFileFormat;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.BarrierStatus;
@@ -12,7 +13,6 @@ import io.sealflow.protocol.control.ReplacementMessages.BarrierReport;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Barrier;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogAccess;
@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ public final class BarrierCoordinator {
   private final BarrierReports reports;
   private final ShardReports shardReports;
   private final BarrierSelector selector;
+  private final Supplier<TruncationHold> hold;
 
   /** When this leader saw the compilation or the pause begin, or began to lead. */
   private long startNanos;
@@ -80,7 +82,9 @@ public final class BarrierCoordinator {
       SealProgress progress,
       LogCloser logCloser,
       VersionActivator activator,
-      ShardReports shardReports) {
+      ShardReports shardReports,
+      Supplier<TruncationHold> hold) {
+    this.hold = hold;
     this.shardReports = shardReports;
     this.context = context;
     this.progress = progress;
@@ -184,12 +188,18 @@ public final class BarrierCoordinator {
         && !metadata.getVersions().getActive().stages().isEmpty()) {
       awaited = "the running shards were not placed";
     }
-    if (awaited != null || shouldAwaitBacklog(replacement) || shouldAwaitRebuild(replacement)) {
+    if (awaited != null || shouldDelayPause(replacement)) {
       readiness = null;
     } else if (!shouldAwaitStep()) {
       transaction.put(replacement.withPause(context.getLoop().getWallClockMillis()));
     }
     return awaited;
+  }
+
+  private boolean shouldDelayPause(Replacement replacement) {
+    return shouldAwaitBacklog(replacement)
+        || shouldAwaitRebuild(replacement)
+        || hold.get().shouldDelaySwitch();
   }
 
   /**
@@ -259,15 +269,15 @@ public final class BarrierCoordinator {
     }
     PipelineVersions versions = metadata.getVersions();
     List<LogId> writtenLogs = versions.getWrittenLogs(versions.getActive());
-    List<LogId> openLogs =
-        Stream.concat(
+    String awaitedLog =
+        BarrierLogs.closeLogs(
+            Stream.concat(
                 writtenLogs.stream(),
-                LogAccess.findOutdatedProducerLogs(replacement, metadata).stream())
-            .filter(log -> metadata.getWrittenLog(log).status() != WrittenLog.Status.CLOSED)
-            .toList();
-    if (!openLogs.isEmpty()) {
-      openLogs.forEach(logCloser::closeLog);
-      return "the ingest nodes did not close the log " + openLogs.getFirst();
+                LogAccess.findOutdatedProducerLogs(replacement, metadata).stream()),
+            metadata,
+            logCloser);
+    if (awaitedLog != null) {
+      return awaitedLog;
     }
     Set<LogId> closedLogs = Set.copyOf(writtenLogs);
     for (LogEnd end : replacement.outputEnds()) {

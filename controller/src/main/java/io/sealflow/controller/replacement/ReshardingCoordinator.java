@@ -4,12 +4,11 @@ import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.shard.ShardPlacer;
+import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ReshardingMessages.ParentStatus.State;
 import io.sealflow.protocol.control.ReshardingMessages.ReshardingReport;
 import io.sealflow.protocol.env.NodeRole;
-import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +79,7 @@ public final class ReshardingCoordinator {
   private final ClusterMetadata metadata;
   private final LogCloser logCloser;
   private final ShardPlacer placer;
+  private final Supplier<TruncationHold> hold;
   private final ReshardingReports reports;
   private final Throttle throttle;
   private final Map<RecordKey, Timing> timings = new HashMap<>();
@@ -88,7 +89,12 @@ public final class ReshardingCoordinator {
   private int lastSequence;
   private boolean hasPlacedChildren;
 
-  public ReshardingCoordinator(LeaderContext context, LogCloser logCloser, ShardPlacer placer) {
+  public ReshardingCoordinator(
+      LeaderContext context,
+      LogCloser logCloser,
+      ShardPlacer placer,
+      Supplier<TruncationHold> hold) {
+    this.hold = hold;
     this.context = context;
     this.logCloser = logCloser;
     this.placer = placer;
@@ -205,6 +211,7 @@ public final class ReshardingCoordinator {
     }
     if (awaited == null
         && !shouldAwaitThirdReplica(parents, State.FLUSHED, timing, THIRD_FLUSH_TIMEOUT)
+        && !hold.get().shouldDelaySwitch()
         && !hasPlacedChildren) {
       hasPlacedChildren = true;
       List<ShardPlacement> children = placer.placeChildren(resharding, parents.getChildren());
@@ -265,14 +272,10 @@ public final class ReshardingCoordinator {
     Stage first = metadata.getVersions().topology().stages().get(resharding.stages().getFirst());
     List<LogEnd> writtenEnds =
         first.mode().hasWrittenOutputs() ? resharding.outputEnds() : List.of();
-    List<LogId> openLogs =
-        writtenEnds.stream()
-            .map(LogEnd::log)
-            .filter(log -> metadata.getWrittenLog(log).status() != WrittenLog.Status.CLOSED)
-            .toList();
-    if (!openLogs.isEmpty()) {
-      openLogs.forEach(logCloser::closeLog);
-      return "the ingest nodes did not close the log " + openLogs.getFirst();
+    String awaitedLog =
+        BarrierLogs.closeLogs(writtenEnds.stream().map(LogEnd::log), metadata, logCloser);
+    if (awaitedLog != null) {
+      return awaitedLog;
     }
     if (writtenEnds.stream()
         .anyMatch(end -> metadata.getWrittenLog(end.log()).baseOffset() != end.offset())) {

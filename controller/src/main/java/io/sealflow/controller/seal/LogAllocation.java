@@ -12,6 +12,7 @@ import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RestoredPosition;
 import io.sealflow.protocol.metadata.RetiredProducer;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.seal.SealMap;
@@ -142,6 +143,7 @@ final class LogAllocation {
                       .delete(producer.getKey())
                       .delete(getArchive(producer).getKey())
                       .delete(ProducerOpening.getKey(source.getIndex(), producer.name()))
+                      .delete(RestoredPosition.getKey(source.getIndex(), producer.name()))
                       .delete(ProducerInputs.getKey(source.getIndex(), producer.name())));
     }
   }

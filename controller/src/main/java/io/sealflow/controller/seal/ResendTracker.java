@@ -9,6 +9,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.RestoredPosition;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -36,10 +37,18 @@ public final class ResendTracker {
   /** Only the session knows its writer's id. */
   private Done confirmResend(ConfirmResend request, Transaction transaction) {
     ProducerRecord producer = metadata.getProducer(request.log());
-    if (producer != null
-        && PendingResend.find(metadata, producer) != null
-        && metadata.getWrittenLog(request.log()).writerId() == request.writerId()) {
+    if (producer == null
+        || metadata.getWrittenLog(request.log()).writerId() != request.writerId()) {
+      return new Done();
+    }
+    if (PendingResend.find(metadata, producer) != null) {
       transaction.delete(PendingResend.getKey(producer.source(), producer.name()));
+    }
+    RestoredPosition position = RestoredPosition.find(metadata, producer);
+    if (position != null && !position.hasResent()) {
+      transaction.put(
+          new RestoredPosition(
+              position.source(), position.producer(), position.lastSequence(), true));
     }
     return new Done();
   }

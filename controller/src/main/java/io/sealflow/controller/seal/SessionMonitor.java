@@ -93,8 +93,8 @@ public final class SessionMonitor {
   }
 
   private boolean awaitsResend(ProducerEntry member) {
-    PendingResend resend = PendingResend.find(metadata, member.record);
-    return resend != null && resend.holdsWindows(metadata);
+    return PendingResend.find(metadata, member.record) != null
+        && PendingResend.holdsWindows(metadata, member.record.source());
   }
 
   private boolean isUnopened(ProducerEntry member) {

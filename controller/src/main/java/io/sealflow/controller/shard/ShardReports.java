@@ -32,7 +32,7 @@ public final class ShardReports {
    * @param progressNanos when its checkpoint last changed or its rebuild last advanced
    * @param busyShare the moving average of its share of its node's time
    */
-  record Report(
+  public record Report(
       int nodeId,
       long incarnation,
       ShardStatus status,
@@ -168,7 +168,7 @@ public final class ShardReports {
   }
 
   /** Returns the reports of a shard's live replicas. A restarted node's disk may have changed. */
-  List<Report> getReports(ShardPlacement placement) {
+  public List<Report> getReports(ShardPlacement placement) {
     List<Report> current = new ArrayList<>();
     for (int nodeId : placement.nodes()) {
       Report report = reports.get(new ReplicaId(placement.stage(), placement.shard(), nodeId));

@@ -3,6 +3,7 @@ package io.sealflow.controller.shard;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.control.StorageRequests.DiskUsage;
 import io.sealflow.protocol.control.StorageRequests.GetStorageAlarms;
 import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
 import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +31,10 @@ import java.util.stream.Collectors;
 public final class StorageAlarmService {
   private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A sink is named if it holds at least one part in this many of the journal's entries. */
+  /**
+   * A sink is named if it holds at least one part in this many of the journal's entries, and on a
+   * full disk, of those and the shards' files together.
+   */
   private static final int MIN_SHARE_DIVISOR = 10;
 
   private record Alarm(String message, boolean namesSink, long nanos) {}
@@ -86,6 +91,8 @@ public final class StorageAlarmService {
   private Alarm createAlarm(ReportFullJournal report) {
     List<Sink> sinks = TopologyLookup.requireDeployment(metadata).topology().sinks();
     long totalBytes = report.groups().stream().mapToLong(RetainedBytes::byteCount).sum();
+    DiskUsage disk = report.disk();
+    long minSinkBytes = (totalBytes + (disk == null ? 0 : disk.shardBytes())) / MIN_SHARE_DIVISOR;
     List<String> causes = new ArrayList<>();
     for (int index = 0; index < sinks.size(); index++) {
       Sink sink = sinks.get(index);
@@ -98,7 +105,7 @@ public final class StorageAlarmService {
               .filter(retained -> groups.contains(retained.group()))
               .mapToLong(RetainedBytes::byteCount)
               .sum();
-      if (sinkBytes > 0 && sinkBytes >= totalBytes / MIN_SHARE_DIVISOR) {
+      if (sinkBytes > 0 && sinkBytes >= minSinkBytes) {
         causes.add(
             "The sink '%s' holds %d%% of it%s"
                 .formatted(
@@ -106,14 +113,35 @@ public final class StorageAlarmService {
       }
     }
     NodeRecord node = metadata.getNode(report.nodeId());
+    boolean namesSink = !causes.isEmpty();
+    if (!namesSink && (disk == null || totalBytes > disk.shardBytes())) {
+      causes.add(
+          "It holds input that the workers have not finished; see 'sealflow cluster status' and 'sealflow explain'.");
+    }
     String message =
-        "The journal of node %s is full. %s Or raise disk_budget, or free disk space."
+        "The journal of node %s is full.%s %s"
             .formatted(
                 node == null ? report.nodeId() : node.spec().name(),
-                causes.isEmpty()
-                    ? "It holds input that the workers have not finished; see 'sealflow cluster status' and 'sealflow explain'."
-                    : String.join(" ", causes));
-    return new Alarm(message, !causes.isEmpty(), loop.getMonotonicNanos());
+                causes.stream().map(" "::concat).collect(Collectors.joining()),
+                disk == null
+                    ? "Or raise disk_budget, or free disk space."
+                    : describeDisk(disk, totalBytes));
+    return new Alarm(message, namesSink, loop.getMonotonicNanos());
+  }
+
+  private static String describeDisk(DiskUsage disk, long entryBytes) {
+    String usage =
+        "Its disk has only %s free, and its entries take %s."
+            .formatted(formatMebibytes(disk.freeBytes()), formatMebibytes(entryBytes));
+    return disk.shardBytes() == 0
+        ? usage + " Free or add disk space."
+        : ("%s The shards' state, checkpoints and copies of checkpoints take %s."
+                + " Free or add disk space, or add workers.")
+            .formatted(usage, formatMebibytes(disk.shardBytes()));
+  }
+
+  private static String formatMebibytes(long byteCount) {
+    return String.format(Locale.ROOT, "%,.1f MiB", (double) byteCount / (1 << 20));
   }
 
   private String describeRetention(int index, Sink sink) {

@@ -17,10 +17,11 @@ import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
 import io.sealflow.protocol.metadata.RecordKey;
-import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.Principal;
 import java.util.HashSet;
@@ -153,7 +154,7 @@ public final class SubscriptionService {
         context,
         request.history(),
         isContained -> {
-          if (isContained) {
+          if (isContained && hasSurvivedRestores(request)) {
             CallTransactions.commitAndReply(
                 context.getStore(),
                 call,
@@ -164,10 +165,16 @@ public final class SubscriptionService {
             call.fail(
                 Code.INVALID_REQUEST,
                 request.history().equals(HistoryPosition.UNKNOWN)
-                    ? "the cursor " + ReleasedCursorAcceptance.REFUSAL
+                    ? "the cursor " + LegacyCursorAcceptance.REFUSAL
                     : "the cursor belongs to a history that the cluster lacks, as after a restore; open the consumer again");
           }
         });
+  }
+
+  /** Logs advance without a new metadata version, so a contained version proves no offset. */
+  private boolean hasSurvivedRestores(CommitSubscription request) {
+    return ArchiveRestore.listSince(metadata, request.history()).stream()
+        .allMatch(restore -> restore.containsPositions(request.subscription().positions()));
   }
 
   private SinkSubscription commitCursor(

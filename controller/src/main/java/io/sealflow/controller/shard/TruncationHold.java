@@ -26,6 +26,11 @@ public interface TruncationHold {
     return false;
   }
 
+  /** Returns whether a replacement or resharding must wait, so that this hold can advance. */
+  default boolean shouldDelaySwitch() {
+    return false;
+  }
+
   /** Returns the offset from which {@code log} must be retained. */
   default long getOffsetLimit(LogId log) {
     return Long.MAX_VALUE;

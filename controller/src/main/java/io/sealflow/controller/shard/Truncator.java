@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  * checkpoints, on different replicas, at or above the offsets of all that it reads.
  */
 public final class Truncator {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
+  public static final Duration PERIOD = Duration.ofSeconds(1);
   // Lets all replicas report to a new leader, so that none is taken for absent.
   private static final Duration REPORT_DELAY = Duration.ofSeconds(2);
 
@@ -49,7 +49,7 @@ public final class Truncator {
   private final ShardReports reports;
   private final SealProgress progress;
   private final SinkRetention retention;
-  private final ReleasedRecordEnds releasedEnds;
+  private final LegacyRecordEnds legacyEnds;
   private final Supplier<TruncationHold> hold;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
   private long excessOffsetCount;
@@ -59,10 +59,10 @@ public final class Truncator {
       LeaderContext context,
       ShardReports reports,
       SealProgress progress,
-      ReleasedRecordEnds releasedEnds,
+      LegacyRecordEnds legacyEnds,
       Supplier<TruncationHold> hold) {
     this.hold = hold;
-    this.releasedEnds = releasedEnds;
+    this.legacyEnds = legacyEnds;
     this.context = context;
     this.reports = reports;
     this.progress = progress;
@@ -106,7 +106,7 @@ public final class Truncator {
     Map<LogId, Long> committedEnds = getFinalEnds();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     RecordEnds recordEnds = new RecordEnds();
-    releasedEnds.beginRound();
+    legacyEnds.beginRound();
     metadata
         .getVersions()
         .getOutputEnds()
@@ -242,7 +242,7 @@ public final class Truncator {
       if (group.kind() == LogGroup.Kind.OUTPUT) {
         recordEnds.addPrefix(log, previous.getOffset(index), previous.getRecordEnd(index));
         offsets[index] =
-            releasedEnds.limitTruncation(
+            legacyEnds.limitTruncation(
                 log, offsets[index], committedEnds.containsKey(log), recordEnds);
         deletedRecordEnds.add(recordEnds.getRecordEnd(log, offsets[index]));
       }

@@ -1,8 +1,8 @@
 package io.sealflow.controller.store;
 
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;

@@ -358,6 +358,10 @@ final class LogCluster {
 
   private boolean serveEntry(IngestRole role, LogId log, long offset) {
     LogEntry entry = role.readCommitted(log, offset);
+    if (role.containsCommitted(log, offset) != (entry != null)) {
+      throw new AssertionError(
+          "a probe and a read disagree on entry %d of log %s".formatted(offset, log));
+    }
     LogEntry previous = entry == null ? null : getServedEntries(log).putIfAbsent(offset, entry);
     if (previous != null
         && !Arrays.equals(ENTRY_CODEC.encode(entry), ENTRY_CODEC.encode(previous))) {

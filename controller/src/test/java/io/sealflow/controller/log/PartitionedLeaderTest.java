@@ -3,7 +3,7 @@ package io.sealflow.controller.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.control.CallMessages.CallStamp;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardAnswer;

@@ -3,7 +3,7 @@ package io.sealflow.controller.log;
 import static io.sealflow.controller.log.LogCluster.CUT_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogRequests.RollLog;

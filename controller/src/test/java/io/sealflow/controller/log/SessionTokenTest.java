@@ -4,7 +4,7 @@ import static io.sealflow.controller.log.LogCluster.FIRST_LOG;
 import static io.sealflow.controller.log.LogCluster.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.log.SessionStart;
@@ -54,7 +54,7 @@ class SessionTokenTest {
       } else {
         scheduleEvent(random.nextInt(40), token, sequence, id);
         cluster.runFor(random.nextInt(40));
-        Producer opened =
+        ConnectorProducer opened =
             cluster.await(pickProxy().openProducer(OPTIONS, new SessionStart.ProxiedOpening(null)));
         if (opened.getLastSavedSequence() == sequence) {
           expectedIds.add(id);

@@ -3,7 +3,7 @@ package io.sealflow.controller.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ProducerOptions;
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.storage.journal.JournalSettings;

@@ -26,6 +26,12 @@ public final class SortedRows {
   /** With many runs, slices grow, so that each visit of a run takes several rows. */
   private static final int MIN_ROWS_PER_RUN = 8;
 
+  // The end of any run's block is a bound, so small spilled blocks give few rows for each. A slice
+  // can cost a read and an eviction of state, so it takes further bounds up to one of these limits.
+  private static final int MIN_SLICE_ROW_COUNT = 1024;
+  private static final long MIN_SLICE_BYTES = 64 << 10;
+  private static final int MAX_BOUND_COUNT = 256;
+
   /**
    * Consecutive rows: {@code rows} indexes {@code batch} in order. The batch's arrays are valid
    * only until the next slice.
@@ -57,15 +63,12 @@ public final class SortedRows {
     if (!parts.isEmpty()) {
       return parts.remove();
     }
-    runs.removeIf(run -> !run.loadRows());
-    if (runs.isEmpty()) {
+    List<Run.Range> ranges = takeSliceRanges();
+    if (ranges.isEmpty()) {
       onEnd.run();
       return null;
     }
-    Slice slice = sorter.sort(takeRanges(), order);
-    // Runs may overlap fully or hardly at all, so the stride follows the observed slice size.
-    double factor = Math.min(2.0, (double) getTargetRowCount() / slice.rows().length);
-    stride = Math.clamp(Math.round(stride * factor), 1, SLICE_ROW_COUNT);
+    Slice slice = sorter.sort(ranges, order);
     if (BatchSizes.getCharacterCount(slice.batch(), 0, slice.rows().length)
         < BatchSizes.MAX_BYTES) {
       return slice;
@@ -106,9 +109,39 @@ public final class SortedRows {
         Math.min(SLICE_ROW_COUNT, SLICE_VALUE_COUNT / columnCount), MIN_ROWS_PER_RUN * runs.size());
   }
 
+  /** Returns no range at the end. */
+  private List<Run.Range> takeSliceRanges() {
+    List<Run.Range> ranges = new ArrayList<>();
+    int rowCount = 0;
+    long byteCount = 0;
+    for (int boundCount = 0; boundCount < MAX_BOUND_COUNT; boundCount++) {
+      runs.removeIf(run -> !run.loadRows());
+      if (runs.isEmpty()) {
+        break;
+      }
+      List<Run.Range> taken = takeRanges();
+      int takenRowCount = taken.stream().mapToInt(Run.Range::getRowCount).sum();
+      // Runs may overlap fully or hardly at all, so the stride follows the observed slice size.
+      double factor = Math.min(2.0, (double) getTargetRowCount() / takenRowCount);
+      stride = Math.clamp(Math.round(stride * factor), 1, SLICE_ROW_COUNT);
+      ranges.addAll(taken);
+      rowCount += takenRowCount;
+      if (rowCount >= MIN_SLICE_ROW_COUNT) {
+        break;
+      }
+      for (Run.Range range : taken) {
+        byteCount += BatchSizes.getBytes(range.batch(), range.from(), range.to());
+      }
+      if (byteCount >= MIN_SLICE_BYTES) {
+        break;
+      }
+    }
+    return ranges;
+  }
+
   /**
-   * Takes the rows of the next slice. The stride is too long where runs begin to overlap, as it is
-   * at the end of each lane, and the slice would then grow with the number of runs.
+   * Takes the rows up to the next bound. The stride is too long where runs begin to overlap, as it
+   * is at the end of each lane, and the slice would then grow with the number of runs.
    */
   private List<Run.Range> takeRanges() {
     int safeStride = getTargetRowCount() / runs.size();

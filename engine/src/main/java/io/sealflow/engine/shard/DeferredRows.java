@@ -12,9 +12,9 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Postpones the sort of the rows that a speculation defers until their seal, and then releases them
- * in short intervals of time. Rows of the groups that have crossed in an earlier interval are
- * dropped unsorted, and after a long wait for the seal those are nearly all.
+ * Defers the sort of the rows that a speculation defers until their seal, and then releases them in
+ * short intervals of time. Rows of the groups that have crossed in an earlier interval are dropped
+ * unsorted, and after a long wait for the seal those are nearly all.
  */
 final class DeferredRows implements AutoCloseable {
   private static final int ROWS_PER_INTERVAL = 32_768;

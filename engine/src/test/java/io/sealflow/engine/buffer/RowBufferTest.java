@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.engine.TestDisks;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.ClosingCondition;
@@ -16,7 +17,6 @@ import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.store.budget.NodeBudget;
 import java.lang.management.ManagementFactory;

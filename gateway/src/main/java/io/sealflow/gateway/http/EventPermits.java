@@ -36,9 +36,9 @@ final class EventPermits {
   private final ScheduledThreadPoolExecutor scheduler =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("event-permits").daemon().factory());
-  private final MemoryPool memory;
+  private final MemorySemaphore memory;
 
-  EventPermits(MemoryPool memory) {
+  EventPermits(MemorySemaphore memory) {
     this.memory = memory;
     scheduler.setRemoveOnCancelPolicy(true);
   }
@@ -108,7 +108,7 @@ final class EventPermits {
     private final Producer producer;
     private final long unreservedBytes;
     private FailFastSemaphore.@Nullable Permit permit;
-    private MemoryPool.@Nullable Reservation reservation;
+    private MemorySemaphore.@Nullable Reservation reservation;
     private @Nullable Backpressure abortCause;
     private boolean isClosed;
 

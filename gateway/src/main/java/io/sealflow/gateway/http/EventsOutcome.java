@@ -1,7 +1,7 @@
 package io.sealflow.gateway.http;
 
 import io.sealflow.api.Field;
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.ProducerException.Code;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.RetryGuard;
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the records of one request, and describes what has become of each. */
 final class EventsOutcome {
-  private final Producer producer;
+  private final ConnectorProducer producer;
   private final long firstSequence;
   private final RecordSender sender;
   private final NavigableMap<Long, Map<String, Object>> rejectionsByLine = new TreeMap<>();
   private boolean areNewRecordsRefused;
 
-  private EventsOutcome(Producer producer, long firstSequence) {
+  private EventsOutcome(ConnectorProducer producer, long firstSequence) {
     this.producer = producer;
     this.firstSequence = firstSequence;
     sender = new RecordSender(producer, firstSequence, this::addRejection);
@@ -44,7 +44,7 @@ final class EventsOutcome {
    * events. Otherwise the client has numbered its records in two ways, and those events may be the
    * last records of {@code body}.
    */
-  static EventsOutcome sendRecords(EventsBody body, Producer producer, long firstSequence)
+  static EventsOutcome sendRecords(EventsBody body, ConnectorProducer producer, long firstSequence)
       throws IOException {
     long usedLineCount = producer.getLastSavedSequence() + 1 - firstSequence;
     if (usedLineCount > 0 && usedLineCount < body.getLastParsedLine()) {

@@ -76,7 +76,8 @@ public final class GatewayHandler implements HttpServer.Handler {
           MAX_ACTIVE_REQUESTS / 16,
           "earlier reports are still waiting for the controllers; repeat the request");
 
-  private final MemoryPool uploadMemory = new MemoryPool(HEAP_BYTES / 8, Request.CHUNK_BYTES);
+  private final MemorySemaphore uploadMemory =
+      new MemorySemaphore(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
 
   /**
@@ -177,7 +178,7 @@ public final class GatewayHandler implements HttpServer.Handler {
 
   private static List<Route> createLookupRoutes(SealflowClient client) {
     LookupEndpoints lookups =
-        new LookupEndpoints(client, new MemoryPool(HEAP_BYTES / 16, SMALL_REQUEST_BYTES));
+        new LookupEndpoints(client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES));
     return List.of(
         new Route(
             "GET",
@@ -197,12 +198,14 @@ public final class GatewayHandler implements HttpServer.Handler {
       ProducerEndpoints producers =
           new ProducerEndpoints(
               client,
-              new MemoryPool(HEAP_BYTES / 5, SMALL_REQUEST_BYTES),
+              new MemorySemaphore(HEAP_BYTES / 5, SMALL_REQUEST_BYTES),
               controllerPermits,
-              new EventPermits(new MemoryPool(HEAP_BYTES / 16, 0)));
+              new EventPermits(new MemorySemaphore(HEAP_BYTES / 16, 0)));
       SinkEndpoints sinks =
           new SinkEndpoints(
-              client, new MemoryPool(HEAP_BYTES / 3, SMALL_REQUEST_BYTES), subscriptionReadPermits);
+              client,
+              new MemorySemaphore(HEAP_BYTES / 3, SMALL_REQUEST_BYTES),
+              subscriptionReadPermits);
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
       routes = new ArrayList<>(createLookupRoutes(client));
       Collections.addAll(

@@ -43,10 +43,10 @@ final class LookupEndpoints {
       @Nullable Long waitMs) {}
 
   private final SealflowClient client;
-  private final MemoryPool memory;
+  private final MemorySemaphore memory;
   private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
 
-  LookupEndpoints(SealflowClient client, MemoryPool memory) {
+  LookupEndpoints(SealflowClient client, MemorySemaphore memory) {
     this.client = client;
     this.memory = memory;
   }

@@ -1,7 +1,7 @@
 package io.sealflow.gateway.http;
 
 import io.sealflow.api.FieldType;
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.format.InputFormatException;
 import io.sealflow.gateway.format.RecordInput;
@@ -34,12 +34,12 @@ final class ProducerEndpoints {
   private final SealflowClient client;
   private final ProducerSessions sessions;
   private final LeaderProbe leaderProbe;
-  private final MemoryPool memory;
+  private final MemorySemaphore memory;
   private final FailFastSemaphore controllerPermits;
 
   ProducerEndpoints(
       SealflowClient client,
-      MemoryPool memory,
+      MemorySemaphore memory,
       FailFastSemaphore controllerPermits,
       EventPermits eventPermits) {
     this.eventPermits = eventPermits;
@@ -178,9 +178,8 @@ final class ProducerEndpoints {
         });
   }
 
-  /** A name that was never opened has no token by which a restore could fence its client. */
-  private static void requireResend(Producer producer) {
-    if (producer.isResendDue() && producer.getSessionToken().epoch() == 0) {
+  private static void requireResend(ConnectorProducer producer) {
+    if (ProducerSessions.isResendRequired(producer)) {
       throw new HttpFailure(
           409,
           "PRODUCER_FENCED",
@@ -230,7 +229,7 @@ final class ProducerEndpoints {
         : client.getAdminClient().getStatus().join().requireDeployment().topology();
   }
 
-  private static Map<String, Object> describeProgress(Producer producer) {
+  private static Map<String, Object> describeProgress(ConnectorProducer producer) {
     return describeProgress(
         producer.getLastSavedSequence(), producer.getSealedRegion().getMinTime());
   }

@@ -1,6 +1,6 @@
 package io.sealflow.gateway.http;
 
-import io.sealflow.client.Producer;
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.ProducerException;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
@@ -31,7 +31,7 @@ final class ProducerSessions {
      * A task that saves nothing must run {@code withdrawal} before it responds, so that it adds no
      * member.
      */
-    void run(Producer producer, Withdrawal withdrawal) throws IOException;
+    void run(ConnectorProducer producer, Withdrawal withdrawal) throws IOException;
   }
 
   /** Undoes the join of a request; see {@link MembershipRequests.WithdrawJoin}. */
@@ -46,7 +46,7 @@ final class ProducerSessions {
         new FailFastSemaphore(
             1,
             "an earlier request of this producer is still waiting for the cluster; repeat the request");
-    volatile @Nullable Producer producer;
+    volatile @Nullable ConnectorProducer producer;
     int requestCount;
     long lastUseNanos;
 
@@ -109,14 +109,16 @@ final class ProducerSessions {
     Session session = acquireSession(key);
     try (var _ = session.lock.acquirePermit()) {
       request.checkCredential();
-      Producer held = session.producer;
+      ConnectorProducer held = session.producer;
+      // A refusal writes nothing, so it would not notice a resend through another gateway.
       if (held != null
+          && !isResendRequired(held)
           && start instanceof SessionStart.Continuation continuation
           && continuation.matches(held.getSessionToken())
           && runUnlessFenced(request, session, held, task, _ -> {})) {
         return;
       }
-      Producer opened = openProducer(request, key, start);
+      ConnectorProducer opened = openProducer(request, key, start);
       session.end();
       session.producer = opened;
       if (!runUnlessFenced(
@@ -128,6 +130,11 @@ final class ProducerSessions {
     } finally {
       releaseSession(session);
     }
+  }
+
+  /** A name that was never opened has no token by which a restore could fence its client. */
+  static boolean isResendRequired(ConnectorProducer producer) {
+    return producer.isResendDue() && producer.getSessionToken().epoch() == 0;
   }
 
   private synchronized boolean hasProducer(Name name) {
@@ -146,7 +153,7 @@ final class ProducerSessions {
     session.lastUseNanos = System.nanoTime();
   }
 
-  private Producer openProducer(Request request, Name name, SessionStart start) {
+  private ConnectorProducer openProducer(Request request, Name name, SessionStart start) {
     leaderProbe.awaitLeader(request, name.source, name.producer);
     ProducerOptions options =
         ProducerOptions.of(name.source, name.producer).withTimeout(OUTCOME_TIMEOUT);
@@ -166,7 +173,8 @@ final class ProducerSessions {
   }
 
   /** Undoes the join of {@code producer}, if the name was no member before this request. */
-  private void withdrawJoin(Name name, Session session, Producer producer, boolean isLate) {
+  private void withdrawJoin(
+      Name name, Session session, ConnectorProducer producer, boolean isLate) {
     // Without an answer the session ends too, so that the source's timeout starts.
     if (client
         .getAdminClient()
@@ -179,7 +187,11 @@ final class ProducerSessions {
 
   /** Returns false, after ending the session, if another session has fenced {@code producer}. */
   private static boolean runUnlessFenced(
-      Request request, Session session, Producer producer, Task task, Withdrawal withdrawal)
+      Request request,
+      Session session,
+      ConnectorProducer producer,
+      Task task,
+      Withdrawal withdrawal)
       throws IOException {
     long lastSequence = producer.getLastSavedSequence();
     try {

@@ -44,7 +44,7 @@ final class Request {
 
   private long arrivalNanos = System.nanoTime();
   private final Map<String, String> parameters = new HashMap<>();
-  private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+  private final List<MemorySemaphore.Reservation> reservations = new ArrayList<>();
   private @Nullable Semaphore heldPermits;
   private byte[] requestBody = {};
   private int bodyLength;
@@ -135,12 +135,12 @@ final class Request {
   }
 
   /** Reserves memory until the response is complete, and as much as that needs until it is sent. */
-  void reserveMemory(MemoryPool pool, long byteCount) {
+  void reserveMemory(MemorySemaphore pool, long byteCount) {
     reservations.add(pool.reserveBytes(byteCount));
   }
 
   /** As {@link #reserveMemory}, but other requests use this one's permit while it waits. */
-  void reserveMemoryWithoutPermit(MemoryPool pool, long byteCount) {
+  void reserveMemoryWithoutPermit(MemorySemaphore pool, long byteCount) {
     if (!pool.isExempt(byteCount)) {
       Semaphore permits = getHeldPermits();
       releasePermit();
@@ -166,7 +166,7 @@ final class Request {
   }
 
   boolean hasReservedMemory() {
-    return !reservations.stream().allMatch(MemoryPool.Reservation::isEmpty);
+    return !reservations.stream().allMatch(MemorySemaphore.Reservation::isEmpty);
   }
 
   /** Returns whether another request has waited for this one's memory for {@code timeout}. */
@@ -180,7 +180,7 @@ final class Request {
   }
 
   /** Reads the body, up to one byte beyond the limit. Its first chunk needs no {@code memory}. */
-  void receiveBody(MemoryPool memory) throws IOException {
+  void receiveBody(MemorySemaphore memory) throws IOException {
     if (!readBody(CHUNK_BYTES)) {
       String declared = exchange.getHeader("Content-Length");
       int capacity =

@@ -39,10 +39,11 @@ final class SinkEndpoints {
   private final SinkOutages outages = new SinkOutages(READ_TIMEOUT);
   private final SealflowClient client;
   private final SubscriptionChanges subscriptions;
-  private final MemoryPool memory;
+  private final MemorySemaphore memory;
   private final FailFastSemaphore controllerPermits;
 
-  SinkEndpoints(SealflowClient client, MemoryPool memory, FailFastSemaphore controllerPermits) {
+  SinkEndpoints(
+      SealflowClient client, MemorySemaphore memory, FailFastSemaphore controllerPermits) {
     this.controllerPermits = controllerPermits;
     this.memory = memory;
     this.client = client;

@@ -30,7 +30,7 @@ record ExportSubscription(AdminClient admin, String sink, String topic, String k
     return admin
         .findCommittedCursor(sink, getName())
         .join()
-        .or(() -> admin.findCommittedCursor(sink, getReleasedName()).join());
+        .or(() -> admin.findCommittedCursor(sink, getLegacyName()).join());
   }
 
   /**
@@ -39,20 +39,20 @@ record ExportSubscription(AdminClient admin, String sink, String topic, String k
    */
   void deletePredecessor(ExportPositions positions)
       throws InterruptedException, ExecutionException {
-    Optional<Cursor> committed = admin.findCommittedCursor(sink, getReleasedName()).join();
+    Optional<Cursor> committed = admin.findCommittedCursor(sink, getLegacyName()).join();
     if (committed.isEmpty()) {
       return;
     }
     if (positions.hasStoredCursor(committed.get())) {
-      admin.deleteSubscription(sink, getReleasedName()).join();
+      admin.deleteSubscription(sink, getLegacyName()).join();
     } else {
       LOGGER.warn(
           "The subscription '{}' is kept, because this export has not stored its cursor. Delete it unless another consumer uses it",
-          getReleasedName());
+          getLegacyName());
     }
   }
 
-  private String getReleasedName() {
+  private String getLegacyName() {
     return "kafka-" + topic;
   }
 }

@@ -61,17 +61,17 @@ public record KafkaClients(Map<String, String> properties) {
   /**
    * Fences the earlier producers of a connector, and ends their open transaction.
    *
-   * @param releasedId the transactional id of earlier releases, which other connectors may share
+   * @param legacyId the transactional id of earlier releases, which other connectors may share
    * @param qualifier distinguishes those connectors; its separator occurs in no topic name
    */
-  KafkaProducer<byte[], byte[]> createProducer(String releasedId, String qualifier, String topic)
+  KafkaProducer<byte[], byte[]> createProducer(String legacyId, String qualifier, String topic)
       throws InterruptedException, ExecutionException {
-    createProducer(releasedId, topic).close(CLOSE_TIMEOUT);
+    createProducer(legacyId, topic).close(CLOSE_TIMEOUT);
     try {
-      return createProducer(releasedId + ":" + qualifier, topic);
+      return createProducer(legacyId + ":" + qualifier, topic);
     } catch (TransactionalIdAuthorizationException _) {
       // An ACL names exactly the id of an earlier release.
-      return createProducer(releasedId, topic);
+      return createProducer(legacyId, topic);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.client.ConnectorProducer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
@@ -259,7 +260,7 @@ public final class KafkaImporter {
   }
 
   private Map<TopicPartition, Producer> openProducers(OpeningGroup group, ImportStart starts) {
-    Map<TopicPartition, CompletableFuture<Producer>> opened = new LinkedHashMap<>();
+    Map<TopicPartition, CompletableFuture<ConnectorProducer>> opened = new LinkedHashMap<>();
     for (TopicPartition partition : group.partitions()) {
       ProducerOptions options =
           optionsOfPartition

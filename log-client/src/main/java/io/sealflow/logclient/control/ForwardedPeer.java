@@ -1,6 +1,6 @@
 package io.sealflow.logclient.control;
 
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardAnswer;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardMessage;
 import io.sealflow.protocol.control.ForwardingMessages.ForwardedCall;

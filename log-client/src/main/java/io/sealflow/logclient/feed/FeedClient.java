@@ -15,7 +15,6 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.log.LogDependency;
-import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
@@ -60,10 +59,6 @@ public final class FeedClient implements Feeds {
 
   private final Map<LogId, LogDependency> receivedCuts = new HashMap<>();
 
-  /** Entries are taken when they arrive, so their credit holds no memory. */
-  private final MemoryPool unlimitedPool = new MemoryPool(Long.MAX_VALUE);
-
-  private MemoryPool spareReadAhead = unlimitedPool;
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
@@ -124,17 +119,8 @@ public final class FeedClient implements Feeds {
   }
 
   @Override
-  public void setSpareReadAhead(MemoryPool pool) {
-    spareReadAhead = pool;
-  }
-
-  @Override
   public boolean hasFullServer() {
     return readers.values().stream().anyMatch(RoutedReader::isJournalFull);
-  }
-
-  MemoryPool getSpareReadAhead(FeedView view) {
-    return view instanceof FeedView.Rows ? spareReadAhead : unlimitedPool;
   }
 
   @Override
@@ -143,11 +129,15 @@ public final class FeedClient implements Feeds {
       int logIndex,
       FeedView view,
       long[] startOffsets,
+      ChunkBuffer buffer,
       Consumer<FeedChunk> listener) {
     return new ListenerSubscription(
         loop,
-        onArrival ->
-            openReader(group, logIndex, view, startOffsets, SUBSCRIPTION_WINDOW_BYTES, onArrival),
+        startOffsets,
+        buffer,
+        (offsets, chunks, onArrival) ->
+            openReader(
+                group, logIndex, view, offsets, SUBSCRIPTION_WINDOW_BYTES, chunks, onArrival),
         listener);
   }
 
@@ -158,11 +148,13 @@ public final class FeedClient implements Feeds {
       FeedView view,
       long[] startOffsets,
       int windowBytes,
+      ChunkBuffer buffer,
       Runnable onArrival) {
     FailoverPolicy policy = view instanceof FeedView.Rows ? FailoverPolicy.ROWS : entriesPolicy;
     LogRoutes routes =
         new LogRoutes(locator, group, logIndex, startOffsets, policy.avoidsSlowServers());
-    RoutedReader reader = new RoutedReader(this, view, policy, routes, windowBytes, onArrival);
+    RoutedReader reader =
+        new RoutedReader(this, view, policy, routes, windowBytes, buffer, onArrival);
     readers.put(reader.getId(), reader);
     reader.updateStreams(Review.ALL);
     reader.sendProbes();

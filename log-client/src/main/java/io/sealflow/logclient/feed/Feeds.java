@@ -6,7 +6,6 @@ import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogDependency;
-import io.sealflow.protocol.memory.MemoryPool;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +21,7 @@ public interface Feeds {
    * @param logIndex the only log to read, or {@link #ALL_LOGS}
    * @param startOffsets by log index; logs beyond its length start at 0
    * @param windowBytes about the size of the chunks that may have arrived and not been taken
+   * @param buffer holds those chunks
    * @param onArrival called on the event loop after a chunk has arrived
    */
   FeedReader openReader(
@@ -30,18 +30,42 @@ public interface Feeds {
       FeedView view,
       long[] startOffsets,
       int windowBytes,
+      ChunkBuffer buffer,
       Runnable onArrival);
 
-  /** Lets the readers of rows exceed their windows only by what they reserve in {@code pool}. */
-  void setSpareReadAhead(MemoryPool pool);
+  /** Starts a read whose chunks wait in the heap. */
+  default FeedReader openReader(
+      LogGroup group,
+      int logIndex,
+      FeedView view,
+      long[] startOffsets,
+      int windowBytes,
+      Runnable onArrival) {
+    return openReader(
+        group, logIndex, view, startOffsets, windowBytes, ChunkBuffer.UNLIMITED, onArrival);
+  }
 
-  /** Starts a read that passes each chunk to {@code listener}, on the event loop. */
+  /**
+   * Starts a read that passes each chunk to {@code listener}, on the event loop. While the read is
+   * paused, its chunks wait in {@code buffer}.
+   */
   Subscription subscribe(
       LogGroup group,
       int logIndex,
       FeedView view,
       long[] startOffsets,
+      ChunkBuffer buffer,
       Consumer<FeedChunk> listener);
+
+  /** Starts a read with a listener, whose chunks wait in the heap. */
+  default Subscription subscribe(
+      LogGroup group,
+      int logIndex,
+      FeedView view,
+      long[] startOffsets,
+      Consumer<FeedChunk> listener) {
+    return subscribe(group, logIndex, view, startOffsets, ChunkBuffer.UNLIMITED, listener);
+  }
 
   /**
    * Passes the ends of the logs of an output, or of cuts, to {@code onEnds}, by log index, once two

@@ -23,7 +23,7 @@ final class ReaderStream {
   private static final int RECENT_CHUNK_TICKS = 8;
 
   /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
-  private record ReceivedChunk(@Nullable FeedChunk chunk, long sizeBytes) {}
+  private record ReceivedChunk(ChunkBuffer.@Nullable Entry<FeedChunk> chunk, long sizeBytes) {}
 
   private final long id;
   private final FeedSession session;
@@ -52,7 +52,7 @@ final class ReaderStream {
     this.id = id;
     this.session = session;
     this.reader = reader;
-    window = reader.openStreamWindow();
+    window = new StreamWindow(reader.getBuffer().getSparePool());
     logIndexes = start.logIndexes();
     takenOffsets = start.offsets().clone();
   }
@@ -117,7 +117,7 @@ final class ReaderStream {
     FeedChunk chunk = null;
     while (chunk == null && !chunks.isEmpty()) {
       ReceivedChunk received = chunks.remove();
-      chunk = received.chunk;
+      chunk = received.chunk == null ? null : received.chunk.take();
       consumedCount++;
       unreportedBytes += received.sizeBytes;
       bufferedBytes -= received.sizeBytes;
@@ -197,6 +197,14 @@ final class ReaderStream {
     }
   }
 
+  void discardChunks() {
+    for (ReceivedChunk received; (received = chunks.poll()) != null; ) {
+      if (received.chunk != null) {
+        received.chunk.discard();
+      }
+    }
+  }
+
   private long[] selectLogs(long[] offsets) {
     long[] selected = new long[logIndexes.length];
     for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
@@ -227,7 +235,8 @@ final class ReaderStream {
       assembler = null;
       receivedEntryCount += chunk.getEntryCount();
     }
-    chunks.add(new ReceivedChunk(chunk, sizeBytes));
+    chunks.add(
+        new ReceivedChunk(chunk == null ? null : reader.getBuffer().addChunk(chunk), sizeBytes));
     bufferedBytes += sizeBytes;
     reader.onArrival();
   }

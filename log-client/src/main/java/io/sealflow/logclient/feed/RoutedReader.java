@@ -30,6 +30,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   private final FailoverPolicy policy;
   private final LogRoutes routes;
   private final int windowBytes;
+  private final ChunkBuffer buffer;
   private final Runnable onArrival;
   private final FailoverBackoff backoff = new FailoverBackoff();
   private final SlowServerDetector detector;
@@ -61,12 +62,14 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
       FailoverPolicy policy,
       LogRoutes routes,
       int windowBytes,
+      ChunkBuffer buffer,
       Runnable onArrival) {
     this.client = client;
     this.view = view;
     this.policy = policy;
     this.routes = routes;
     this.windowBytes = windowBytes;
+    this.buffer = buffer;
     this.onArrival = onArrival;
     id = client.createId();
     detector =
@@ -151,6 +154,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   public void close() {
     isClosed = true;
     List.copyOf(openStreams).forEach(ReaderStream::close);
+    closedStreams.forEach(ReaderStream::discardChunks);
     closedStreams.clear();
     client.removeReader(this);
   }
@@ -180,8 +184,8 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     return readsAhead;
   }
 
-  StreamWindow openStreamWindow() {
-    return new StreamWindow(client.getSpareReadAhead(view));
+  ChunkBuffer getBuffer() {
+    return buffer;
   }
 
   int getStreamShareBytes() {

@@ -57,6 +57,7 @@ public final class QuorumWriter implements LogWriter {
   private Phase phase = Phase.OPENING;
   private @Nullable LogDescription description;
   private long restoreMillis;
+  private boolean wasResendDue;
   private WriteWindow window = new WriteWindow(0, ProducerState.INITIAL, null);
   private @Nullable UnclosedMarkTracker marks;
 
@@ -125,7 +126,12 @@ public final class QuorumWriter implements LogWriter {
     return restoreMillis;
   }
 
-  /** Tells the controllers that those losses have been resent. */
+  /** Returns whether the name had saved nothing between a restore and the opening. */
+  public boolean wasResendDue() {
+    return wasResendDue;
+  }
+
+  /** Tells the controllers that the losses of the restore have been resent. */
   public void confirmResend() {
     writers.controller.call(
         new ArchiveRequests.ConfirmResend(getLog(), writerId),
@@ -318,6 +324,7 @@ public final class QuorumWriter implements LogWriter {
             opened.startState(),
             source == null ? null : source.seal());
     restoreMillis = opened.restoreMillis();
+    wasResendDue = opened.isResendDue();
     writers.addWriter(this);
     enterSegment(opened.segment());
     // The heartbeat names the connection, on which a large first append may take long.

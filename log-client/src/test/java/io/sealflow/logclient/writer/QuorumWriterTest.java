@@ -2,8 +2,8 @@ package io.sealflow.logclient.writer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.logclient.control.ControllerClient;
-import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.CallMessages;
 import io.sealflow.protocol.env.NodeContext;

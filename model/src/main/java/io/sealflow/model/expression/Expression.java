@@ -2,6 +2,7 @@ package io.sealflow.model.expression;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.text.DecimalText;
 import io.sealflow.model.text.StrictValueText;
 import io.sealflow.model.text.ValueText;
@@ -9,7 +10,6 @@ import io.sealflow.model.text.ZoneRulesSource;
 import io.sealflow.protocol.batch.Decimals;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.batch.Timestamps;
-import io.sealflow.protocol.time.StoredZone;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,8 @@
 package io.sealflow.model.expression;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.Case;
 import io.sealflow.model.expression.Expression.Coalesce;
@@ -8,8 +10,6 @@ import io.sealflow.model.expression.Expression.FieldReference;
 import io.sealflow.model.expression.Expression.IsNull;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expression.Window;
-import io.sealflow.protocol.time.StoredZone;
-import io.sealflow.protocol.time.TimeMapping;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

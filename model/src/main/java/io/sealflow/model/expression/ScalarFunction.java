@@ -122,5 +122,25 @@ public enum ScalarFunction {
    * the characters after each match exceed 2^24 together, because each search may read them all, or
    * if the result exceeds the characters of a record.
    */
-  REGEXP_REPLACE
+  REGEXP_REPLACE;
+
+  /** Returns whether a call can fail for another reason than the overflow of an exact number. */
+  public boolean hasRestrictedDomain() {
+    return switch (this) {
+      case ROUND,
+          SQRT,
+          EXP,
+          LN,
+          LOG10,
+          POWER,
+          SUBSTRING,
+          ASIN,
+          ACOS,
+          DEGREES,
+          SPLIT_PART,
+          REGEXP_REPLACE ->
+          true;
+      default -> false;
+    };
+  }
 }

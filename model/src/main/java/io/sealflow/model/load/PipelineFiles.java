@@ -1,8 +1,8 @@
 package io.sealflow.model.load;
 
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.TimestampDefaults;
-import io.sealflow.protocol.time.StoredZone;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.sealflow.model.load;
 
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.Position;
 import io.sealflow.model.text.ZoneRulesSource;
-import io.sealflow.protocol.time.StoredZone;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.ZoneId;

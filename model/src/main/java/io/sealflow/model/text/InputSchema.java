@@ -2,8 +2,8 @@ package io.sealflow.model.text;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.protocol.batch.TimestampFormat;
-import io.sealflow.protocol.time.StoredZone;
 import java.util.List;
 import java.util.Map;
 

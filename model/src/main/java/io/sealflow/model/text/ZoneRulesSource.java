@@ -1,6 +1,6 @@
 package io.sealflow.model.text;
 
-import io.sealflow.protocol.time.StoredZone;
+import io.sealflow.columnar.time.StoredZone;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.List;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.expression.Expression;
-import io.sealflow.protocol.time.StoredZone;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.sealflow.node.archive;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.archive.ArchiveMessages.EntriesTask;
 import io.sealflow.protocol.archive.EntryObject;
 import io.sealflow.protocol.archive.EntryObjectWriter;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.UploadContext;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;

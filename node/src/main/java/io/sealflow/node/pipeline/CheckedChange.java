@@ -2,7 +2,7 @@ package io.sealflow.node.pipeline;
 
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.engine.PipelineCompiler;
-import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.LegacyBundles;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.change.ChangeAnalyzer;
 import io.sealflow.planner.change.ChangeReport;
@@ -134,7 +134,7 @@ public record CheckedChange(
    * Returns {@code activeBundle}, which is that of {@code status}, with its present shard counts.
    */
   public static Bundle getRunningBundle(VersionStatus status, Bundle activeBundle) {
-    Bundle planned = ReleasedBundles.addMissingPlan(activeBundle);
+    Bundle planned = LegacyBundles.addMissingPlan(activeBundle);
     Map<String, String> options = status.layout().options();
     return options == null
         ? planned

@@ -4,7 +4,6 @@ import io.sealflow.model.Component;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Versioned;
 import io.sealflow.operators.expression.Bitmaps;
-import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -21,20 +20,18 @@ import org.jspecify.annotations.Nullable;
  * aggregate.
  */
 final class AggregateLogic implements OperatorLogic {
-  private record Definition(GroupProjection projection, HavingFilter having) {}
-
   private final OperatorContext context;
 
   private final AggregateState aggregates;
   private final StateLayout layout;
   private final PartitionTable table;
-  private final Versioned<Definition> definitions;
+  private final Versioned<GroupResult> definitions;
   private final Versioned<DefinitionInputs> inputs;
 
   /** In a shared table, a restore may have created slots for the other component alone. */
   private final StateLayout.@Nullable Flag isPresent;
 
-  private Definition definition;
+  private GroupResult definition;
   private DefinitionInputs usedInputs;
 
   AggregateLogic(
@@ -47,16 +44,7 @@ final class AggregateLogic implements OperatorLogic {
         sharedTable == null ? new StateLayout() : sharedTable.getLayout().createSharingLayout();
     isPresent = sharedTable == null ? null : layout.addPresenceFlag();
     aggregates = new AggregateState(list, layout, "", context);
-    definitions =
-        components.mapValues(
-            each ->
-                new Definition(
-                    new GroupProjection(
-                        context.getInputSchema(0),
-                        each.by(),
-                        each.compute(),
-                        new ExpressionCompiler(list.declared())),
-                    new HavingFilter(each.having())));
+    definitions = components.mapValues(each -> GroupResult.of(each, list, context));
     definition = definitions.getCurrent();
     inputs = DefinitionInputs.of(components, list);
     usedInputs = inputs.getCurrent();
@@ -117,10 +105,11 @@ final class AggregateLogic implements OperatorLogic {
     Rows groups = context.getGate().expandKeys(keys, context.getInputSchema(0).size());
     Failures failures = new Failures(keys.rowCount());
     Rows output =
-        definition.projection.computeRows(
-            new Scope(groups, aggregates.readValues(slots)), failures);
+        definition
+            .projection()
+            .computeRows(new Scope(groups, aggregates.readValues(slots)), failures);
     context.emitFinalRows(
-        0, output.filter(definition.having.selectRows(output, failures)).toBatch());
+        0, output.filter(definition.having().selectRows(output, failures)).toBatch());
     context.reportPartitionFailures(keys, failures);
   }
 }

@@ -3,7 +3,6 @@ package io.sealflow.operators.aggregate;
 import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Component;
 import io.sealflow.operators.Versioned;
-import io.sealflow.operators.expression.ExpressionCompiler;
 import io.sealflow.operators.expression.Failures;
 import io.sealflow.operators.expression.Scope;
 import io.sealflow.operators.expression.ValueVector;
@@ -23,21 +22,19 @@ import org.jspecify.annotations.Nullable;
  * group, or over a rolling window. A record whose arguments fail changes no aggregate.
  */
 final class RunningLogic implements OperatorLogic {
-  private record Definition(GroupProjection projection, HavingFilter having) {}
-
   private final OperatorContext context;
   private final RunningAggregates aggregates;
   private final StateLayout layout;
   private final PartitionTable table;
   private final @Nullable ExpirySweep sweep;
   private final @Nullable PeriodicResults periodicResults;
-  private final Versioned<Definition> definitions;
+  private final Versioned<GroupResult> definitions;
   private final Versioned<DefinitionInputs> inputs;
 
   /** An earlier definition may compute further fields, which only its {@code having} reads. */
   private final int[] outputColumns;
 
-  private Definition definition;
+  private GroupResult definition;
   private DefinitionInputs usedInputs;
 
   RunningLogic(
@@ -63,16 +60,7 @@ final class RunningLogic implements OperatorLogic {
         timing.isPeriodic()
             ? new PeriodicResults(context.getDeclaredContext(), timing.everyMillis())
             : null;
-    definitions =
-        components.mapValues(
-            each ->
-                new Definition(
-                    new GroupProjection(
-                        context.getInputSchema(0),
-                        each.by(),
-                        each.compute(),
-                        new ExpressionCompiler(list.declared())),
-                    new HavingFilter(each.having())));
+    definitions = components.mapValues(each -> GroupResult.of(each, list, context));
     definition = definitions.getCurrent();
     inputs = DefinitionInputs.of(components, list);
     usedInputs = inputs.getCurrent();
@@ -96,8 +84,8 @@ final class RunningLogic implements OperatorLogic {
           aggregates.addRunningRows(table.findOrInsert(keys).markPresent(layout), arguments);
       Failures outputFailures = new Failures(keys.rowCount());
       Rows output =
-          definition.projection.computeRows(new Scope(arguments.rows(), running), outputFailures);
-      int[] selected = definition.having.selectRows(output, outputFailures);
+          definition.projection().computeRows(new Scope(arguments.rows(), running), outputFailures);
+      int[] selected = definition.having().selectRows(output, outputFailures);
       if (periodicResults == null) {
         context.emitRows(
             0,

@@ -11,6 +11,7 @@ import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.PartitionTable;
+import io.sealflow.operators.state.SlicedVisit;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TimedKeyQueue;
@@ -137,17 +138,8 @@ final class SessionLogic implements OperatorLogic {
 
   @Override
   public SlicedIo onRestore() {
-    int sliceCount = (int) Math.ceilDiv(table.getPartitionCount(), RESTORED_SESSIONS_PER_SLICE);
     queue.clear();
-    return SlicedIo.forEach(
-        IntStream.range(0, sliceCount).boxed().toList(),
-        slice ->
-            SlicedIo.of(
-                () ->
-                    table.visitPartitions(
-                        (double) slice / sliceCount,
-                        (slice + 1.0) / sliceCount,
-                        this::enqueueSessions)));
+    return SlicedVisit.visitPartitions(table, RESTORED_SESSIONS_PER_SLICE, this::enqueueSessions);
   }
 
   private void enqueueSessions(Slots slots, Supplier<Batch> keySupplier) {

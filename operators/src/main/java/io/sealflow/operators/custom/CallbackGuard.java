@@ -6,6 +6,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.operators.ErrorReporter;
 import io.sealflow.operators.guard.CallbackMonitor;
 import io.sealflow.operators.guard.GuardedCode;
+import io.sealflow.operators.guard.ProcessDefaults;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.engine.CallbackFilter;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class CallbackGuard implements GuardedCode {
   private static final int MAX_DESCRIPTION_LENGTH = 1000;
 
-  private record CapturedCallback(CallbackPolicy getPolicy, Callback callback)
+  private record CapturedCallback(
+      CallbackPolicy getPolicy, @Nullable ProcessDefaults getDefaults, Callback callback)
       implements GuardedCode {
     @Override
     public PoisonRecord describeCallback() {
@@ -38,6 +40,7 @@ final class CallbackGuard implements GuardedCode {
   }
 
   private final CallbackPolicy policy;
+  private final @Nullable ProcessDefaults defaults;
   private final Signature signature;
   private final Schema keySchema;
   private final Invocation invocation;
@@ -63,6 +66,7 @@ final class CallbackGuard implements GuardedCode {
 
   CallbackGuard(
       CallbackPolicy policy,
+      @Nullable ProcessDefaults defaults,
       Signature signature,
       Schema keySchema,
       Invocation invocation,
@@ -73,6 +77,7 @@ final class CallbackGuard implements GuardedCode {
     this.stateHash = stateHash;
     this.rules = rules;
     this.policy = policy;
+    this.defaults = defaults;
     this.signature = signature;
     this.keySchema = keySchema;
     this.invocation = invocation;
@@ -159,7 +164,7 @@ final class CallbackGuard implements GuardedCode {
 
   /** Returns the identity of the invocation's callback, which later invocations do not change. */
   GuardedCode captureCallback() {
-    return new CapturedCallback(policy, createCallback(1));
+    return new CapturedCallback(policy, defaults, createCallback(1));
   }
 
   private Callback.Kind getKind() {
@@ -201,6 +206,11 @@ final class CallbackGuard implements GuardedCode {
   @Override
   public CallbackPolicy getPolicy() {
     return policy;
+  }
+
+  @Override
+  public @Nullable ProcessDefaults getDefaults() {
+    return defaults;
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.sealflow.operators.custom;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 
 /** The arguments of consecutive callbacks of one partition. It exists only in memory. */
 final class CallbackLog {

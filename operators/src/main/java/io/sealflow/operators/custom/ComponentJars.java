@@ -6,6 +6,7 @@ import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.PortableCalls;
 import io.sealflow.operators.guard.PortableInstrumentation;
+import io.sealflow.operators.guard.ProcessDefaults;
 import io.sealflow.operators.guard.StoredZoneRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -49,15 +50,15 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
   private final Map<String, List<byte[]>> entries;
 
   /** The loader for rules before V4, which prefers the runtime's classes; null if this is it. */
-  private final @Nullable ComponentJars releasedLoader;
+  private final @Nullable ComponentJars legacyLoader;
 
   /** Read before the first class is defined. */
   private volatile @Nullable StoredZoneRules zoneRules;
 
-  private ComponentJars(Map<String, List<byte[]>> entries, @Nullable ComponentJars releasedLoader) {
+  private ComponentJars(Map<String, List<byte[]>> entries, @Nullable ComponentJars legacyLoader) {
     super("sealflow-components", ComponentJars.class.getClassLoader());
     this.entries = entries;
-    this.releasedLoader = releasedLoader;
+    this.legacyLoader = legacyLoader;
   }
 
   /**
@@ -165,8 +166,16 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
   /** Returns the variant of {@code classLoader} that reproduces the output of {@code rules}. */
   static ClassLoader selectLoader(ClassLoader classLoader, RuleVersion rules) {
     return !rules.isAtLeast(RuleVersion.V4) && classLoader instanceof ComponentJars loader
-        ? Objects.requireNonNullElse(loader.releasedLoader, loader)
+        ? Objects.requireNonNullElse(loader.legacyLoader, loader)
         : classLoader;
+  }
+
+  /** Returns the defaults that the classes of {@code classLoader} need, or null if any will do. */
+  static @Nullable ProcessDefaults getDefaults(ClassLoader classLoader) {
+    if (!(classLoader instanceof ComponentJars loader)) {
+      return null;
+    }
+    return loader.hasCurrentRules() ? ProcessDefaults.PORTABLE : ProcessDefaults.MACHINE;
   }
 
   private static ComponentJars readJars(List<byte[]> jars) {
@@ -272,7 +281,7 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
   }
 
   private boolean hasCurrentRules() {
-    return releasedLoader != null;
+    return legacyLoader != null;
   }
 
   private boolean precedesRuntime(String fileName) {

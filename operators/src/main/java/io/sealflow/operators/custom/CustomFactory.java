@@ -10,6 +10,7 @@ import io.sealflow.operators.OperatorOutput;
 import io.sealflow.operators.SharedTable;
 import io.sealflow.operators.Versioned;
 import io.sealflow.operators.guard.CallbackMonitor;
+import io.sealflow.operators.guard.ProcessDefaults;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.StateLayout;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,16 +76,16 @@ public final class CustomFactory implements OperatorFactory {
     if (className == null) {
       throw new InvalidComponentException(prefix + " has no class, so it can only be analyzed");
     }
+    ClassLoader selectedLoader = ComponentJars.selectLoader(classLoader, definition.rules());
     try {
       return CallbackMonitor.callGuarded(
           LOADING_POLICY,
+          ComponentJars.getDefaults(selectedLoader),
           definition.getName(),
           "its initializers or configure",
           () ->
               new CustomFactory(
-                  definitions,
-                  ComponentJars.loadComponentClass(
-                      className, ComponentJars.selectLoader(classLoader, definition.rules()))));
+                  definitions, ComponentJars.loadComponentClass(className, selectedLoader)));
     } catch (PoisonRecordException exception) {
       throw new InvalidComponentException(String.valueOf(exception.getMessage()), exception);
     } catch (InvalidComponentException exception) {
@@ -113,6 +115,7 @@ public final class CustomFactory implements OperatorFactory {
     try {
       CallbackMonitor.callGuarded(
           LOADING_POLICY,
+          factory.getDefaults(),
           current.getName(),
           "its initializers or configure",
           () ->
@@ -196,6 +199,11 @@ public final class CustomFactory implements OperatorFactory {
     return new CustomOperator(context, readColumns, logic);
   }
 
+  /** Returns the defaults that the component's code needs, or null if any will do. */
+  public @Nullable ProcessDefaults getDefaults() {
+    return ComponentJars.getDefaults(componentClass.getClassLoader());
+  }
+
   private Component createInstance() {
     String className = componentClass.getName();
     try {
@@ -240,12 +248,19 @@ public final class CustomFactory implements OperatorFactory {
   }
 
   private <T> T configureNewInstance(Function<Component, T> configure) {
-    Component instance = createInstance();
-    try {
-      return configure.apply(instance);
-    } catch (RuntimeException | LinkageError | AssertionError exception) {
-      throw new InvalidComponentException(
-          componentClass.getName() + ".configure threw " + exception, exception);
-    }
+    return CallbackMonitor.callGuarded(
+        CallbackPolicy.UNLIMITED,
+        getDefaults(),
+        definition.getName(),
+        "configure",
+        () -> {
+          Component instance = createInstance();
+          try {
+            return configure.apply(instance);
+          } catch (RuntimeException | LinkageError | AssertionError exception) {
+            throw new InvalidComponentException(
+                componentClass.getName() + ".configure threw " + exception, exception);
+          }
+        });
   }
 }

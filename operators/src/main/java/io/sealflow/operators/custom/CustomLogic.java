@@ -19,6 +19,7 @@ import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.ScratchStore;
+import io.sealflow.operators.state.SlicedVisit;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.TableSweep;
@@ -35,7 +36,6 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a custom component, and turns a failed callback into an error without side effects. */
@@ -101,6 +101,7 @@ final class CustomLogic implements OperatorLogic {
     guard =
         new CallbackGuard(
             policy,
+            ComponentJars.getDefaults(component.getClass().getClassLoader()),
             signature,
             context.getGate().getSchema(),
             invocation,
@@ -138,7 +139,11 @@ final class CustomLogic implements OperatorLogic {
       binding.layout.setMerger(
           (target, source, key) ->
               CallbackMonitor.runGuarded(
-                  policy, signature.name(), "merge", () -> mergePartition(target, source, key)));
+                  policy,
+                  guard.getDefaults(),
+                  signature.name(),
+                  "merge",
+                  () -> mergePartition(target, source, key)));
     }
   }
 
@@ -259,17 +264,9 @@ final class CustomLogic implements OperatorLogic {
   @Override
   public SlicedIo onRestore() {
     time.resumeSweep();
-    long partitionCount = binding.hasTimers() ? table.getPartitionCount() : 0;
-    int sliceCount = (int) Math.ceilDiv(partitionCount, RESTORED_PARTITIONS_PER_SLICE);
-    return SlicedIo.forEach(
-        IntStream.range(0, sliceCount).boxed().toList(),
-        slice ->
-            SlicedIo.of(
-                () ->
-                    table.visitPartitions(
-                        (double) slice / sliceCount,
-                        (slice + 1.0) / sliceCount,
-                        this::enqueueTimers)));
+    return binding.hasTimers()
+        ? SlicedVisit.visitPartitions(table, RESTORED_PARTITIONS_PER_SLICE, this::enqueueTimers)
+        : SlicedIo.DONE;
   }
 
   private void enqueueTimers(Slots slots, Supplier<Batch> keys) {

@@ -1,10 +1,10 @@
 package io.sealflow.operators.custom;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.PathLabel;
 import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.sealflow.operators.custom;
 
 import io.sealflow.api.Codec;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.operators.state.ScratchStore;
-import io.sealflow.protocol.bytes.WireWriter;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

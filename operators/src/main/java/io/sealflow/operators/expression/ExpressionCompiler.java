@@ -1,6 +1,8 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
+import io.sealflow.columnar.time.ZonedWindows;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
@@ -9,8 +11,6 @@ import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Timestamps;
-import io.sealflow.protocol.time.StoredZone;
-import io.sealflow.protocol.time.ZonedWindows;
 import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.List;

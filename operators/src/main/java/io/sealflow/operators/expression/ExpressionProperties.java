@@ -43,7 +43,8 @@ public final class ExpressionProperties {
               || (cast.operand().type() == FieldType.FLOAT64
                   && cast.type() != FieldType.STRING
                   && cast.type() != FieldType.FLOAT64);
-      case Expression.Call call -> canFunctionFail(call.function());
+      case Expression.Call call ->
+          call.function() == ScalarFunction.ABS || call.function().hasRestrictedDomain();
       case Expression.Window _ -> true;
       default -> false;
     };
@@ -55,26 +56,6 @@ public final class ExpressionProperties {
         .anyMatch(
             aggregate ->
                 aggregate.function() == AggregateFunction.SUM && aggregate.type().isExactNumber());
-  }
-
-  private static boolean canFunctionFail(ScalarFunction function) {
-    return switch (function) {
-      case ABS,
-          ROUND,
-          SQRT,
-          EXP,
-          LN,
-          LOG10,
-          POWER,
-          SUBSTRING,
-          ASIN,
-          ACOS,
-          DEGREES,
-          SPLIT_PART,
-          REGEXP_REPLACE ->
-          true;
-      default -> false;
-    };
   }
 
   private static boolean isSafeDivision(Expression.Arithmetic arithmetic) {

@@ -2,10 +2,10 @@ package io.sealflow.operators.expression;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.protocol.batch.BatchSizes;
-import io.sealflow.protocol.time.StoredZone;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;

@@ -1,10 +1,10 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.ZonedWindows;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.batch.ValueRange;
-import io.sealflow.protocol.time.ZonedWindows;
 import java.util.Arrays;
 
 /**

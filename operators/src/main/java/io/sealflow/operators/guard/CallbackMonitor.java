@@ -9,17 +9,19 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Shows the {@link Watchdog} which callback a thread is running, and receives its abort. A callback
- * costs two stores and one load; it reads no clock.
+ * costs two stores, a fence and two loads; it reads no clock.
  */
 public final class CallbackMonitor {
   private static final ThreadLocal<CallbackMonitor> MONITORS =
       ThreadLocal.withInitial(() -> Watchdog.addMonitor(new CallbackMonitor()));
   private static final VarHandle SEQUENCE = findSequenceHandle();
+  private static final long POLL_INTERVAL_NANOS = 20_000;
 
   /** Unwinds the stack of an aborted callback. */
   private static final class AbortError extends Error {
@@ -55,14 +57,22 @@ public final class CallbackMonitor {
    * @throws PoisonRecordException if it exceeds them
    */
   public static <T> T callGuarded(
-      CallbackPolicy policy, String component, String description, Supplier<T> action) {
-    record NamedCode(CallbackPolicy getPolicy, PoisonRecord describeCallback)
+      CallbackPolicy policy,
+      @Nullable ProcessDefaults defaults,
+      String component,
+      String description,
+      Supplier<T> action) {
+    record NamedCode(
+        CallbackPolicy getPolicy,
+        @Nullable ProcessDefaults getDefaults,
+        PoisonRecord describeCallback)
         implements GuardedCode {}
     CallbackMonitor monitor = getCurrent();
     if (isInCallback(monitor.sequence)) {
       return action.get();
     }
-    monitor.beginCallback(new NamedCode(policy, new PoisonRecord(component, 0, description)));
+    monitor.beginCallback(
+        new NamedCode(policy, defaults, new PoisonRecord(component, 0, description)));
     T result;
     try {
       result = action.get();
@@ -76,9 +86,14 @@ public final class CallbackMonitor {
 
   /** See {@link #callGuarded}. */
   public static void runGuarded(
-      CallbackPolicy policy, String component, String description, Runnable action) {
+      CallbackPolicy policy,
+      @Nullable ProcessDefaults defaults,
+      String component,
+      String description,
+      Runnable action) {
     callGuarded(
         policy,
+        defaults,
         component,
         description,
         () -> {
@@ -96,7 +111,24 @@ public final class CallbackMonitor {
     if (code != source) {
       code = source;
     }
-    SEQUENCE.setRelease(this, sequence + 1);
+    // Either this thread sees a change of the defaults, or the changing thread sees this callback.
+    SEQUENCE.setVolatile(this, sequence + 1);
+    ProcessDefaults defaults = source.getDefaults();
+    if (defaults != null && !defaults.isInstalled()) {
+      SEQUENCE.setVolatile(this, sequence + 1);
+      defaults.install(() -> SEQUENCE.setVolatile(this, sequence + 1));
+    }
+  }
+
+  /** Returns once the present callback, if it needs particular defaults, has ended. */
+  void waitUntilDefaultsAreUnused() {
+    long observed = (long) SEQUENCE.getVolatile(this);
+    GuardedCode source = code;
+    if (isInCallback(observed) && Objects.requireNonNull(source).getDefaults() != null) {
+      while (getSequence() == observed && thread.isAlive()) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    }
   }
 
   /**

@@ -35,6 +35,8 @@ public final class PortableCalls {
           "java/time/ZoneOffset.systemDefault:",
           "java/nio/charset/Charset.defaultCharset:",
           "java/lang/Thread.getContextClassLoader:");
+  private static final Pattern DEFAULT_SETTER =
+      compilePatterns("java/util/(Locale|(Simple)?TimeZone).setDefault:.*");
   private static final Pattern ZONE_LOOKUP =
       compilePatterns(
           "java/time/(ZoneId|zone/ZoneRulesProvider).getAvailableZoneIds:",
@@ -124,6 +126,10 @@ public final class PortableCalls {
       String descriptor = "(Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/String;";
       return (code, _) ->
           code.invokestatic(DEFAULTS, "formatString", MethodTypeDesc.ofDescriptor(descriptor));
+    }
+    if (matchesMethod(DEFAULT_SETTER, method)) {
+      // A changed default would reach other components, and outlast the jar until a restart.
+      return (code, _) -> type.parameterList().forEach(_ -> code.pop());
     }
     if (matchesMethod(DEFAULT_GETTER, method)) {
       return (code, opcode) -> {

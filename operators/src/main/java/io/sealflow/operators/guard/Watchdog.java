@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ final class Watchdog {
   static CallbackMonitor addMonitor(CallbackMonitor monitor) {
     OBSERVERS.add(new Observer(monitor));
     return monitor;
+  }
+
+  static Stream<CallbackMonitor> getMonitors() {
+    return OBSERVERS.stream().map(observer -> observer.monitor);
   }
 
   private static void runTicks() {

@@ -2,9 +2,9 @@ package io.sealflow.operators.state;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.bytes.WireReader;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.store.HashRange;

@@ -1,12 +1,12 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.operators.expression.CanonicalOrder;
 import io.sealflow.operators.expression.VectorBuilder;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

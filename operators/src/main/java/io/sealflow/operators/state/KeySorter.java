@@ -1,8 +1,8 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;
 import io.sealflow.store.WriteBatch;

@@ -1,8 +1,8 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Field;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.Keys;
 import io.sealflow.store.RunDirectory;

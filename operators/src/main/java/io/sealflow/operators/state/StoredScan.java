@@ -1,7 +1,7 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.Batch;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.store.HashRange;
 import io.sealflow.store.SortedStore;
 import io.sealflow.store.StoreCursor;

@@ -1,10 +1,10 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.store.Keys;

@@ -58,16 +58,8 @@ public final class ZeroKeyMerger {
     if (table.getFields().stream().noneMatch(field -> field.type() == FieldType.FLOAT64)) {
       return SlicedIo.DONE;
     }
-    int sliceCount = (int) Math.ceilDiv(table.getPartitionCount(), PartitionTable.SLOTS_PER_SLICE);
-    return SlicedIo.forEach(
-            IntStream.range(0, sliceCount).boxed().toList(),
-            slice ->
-                SlicedIo.of(
-                    () ->
-                        table.visitPartitions(
-                            (double) slice / sliceCount,
-                            (slice + 1.0) / sliceCount,
-                            (_, keys) -> collectKeys(keys.get()))))
+    return SlicedVisit.visitPartitions(
+            table, PartitionTable.SLOTS_PER_SLICE, (_, keys) -> collectKeys(keys.get()))
         .andThen(
             () -> {
               // The order of the slots differs between replicas, and a float64 sum would show it.

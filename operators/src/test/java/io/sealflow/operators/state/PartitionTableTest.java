@@ -196,6 +196,40 @@ class PartitionTableTest {
   }
 
   @Test
+  void closeWritesOneBlockOfItsWindowToASnapshotInEachSlice() throws IOException {
+    countWord = layout.addWord("count");
+    layout.addObject("text", Codec.STRING);
+    PartitionTable table = new PartitionTable(FIELDS, new int[] {0}, layout);
+    for (long firstKey = 0; firstKey < 50_000; firstKey += 1000) {
+      long[] keys = LongStream.range(firstKey, firstKey + 1000).toArray();
+      addRows(
+          table,
+          Batch.of(
+              keys.length,
+              Column.of(FieldType.TIMESTAMP, new long[keys.length]),
+              Column.of(FieldType.INT64, keys)));
+    }
+    NamedTable named = new NamedTable("", table, layout);
+    List<byte[]> blocks = new ArrayList<>();
+    SlicedIo snapshot = named.startSnapshot(blocks::add)::writeNextBlock;
+
+    PartitionCloser closer = new PartitionCloser(table, 2, null, PartitionSelector.ALL, false);
+    for (int sliceCount = 1; !closer.continueClose(); sliceCount++) {
+      assertThat(blocks).hasSizeLessThanOrEqualTo(sliceCount);
+    }
+
+    assertThat(table.getPartitionCount()).isZero();
+    assertThat(blocks).hasSizeGreaterThan(3);
+    snapshot.complete();
+    PartitionTable restored = new PartitionTable(FIELDS, new int[] {0}, layout);
+    BlockRestorer restorer = new NamedTable("", restored, layout).createRestorer(named.describe());
+    for (byte[] block : blocks) {
+      restorer.restoreBlock(block);
+    }
+    assertThat(readCounts(restored)).isEqualTo(expectedCounts);
+  }
+
+  @Test
   void failedWriteDuringAnAccessFailsOnlyTheSnapshot() {
     countWord = layout.addWord("count");
     layout.addObject("text", Codec.STRING);

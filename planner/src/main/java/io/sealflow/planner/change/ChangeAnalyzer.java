@@ -4,6 +4,7 @@ import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.SealTerms;
 import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.TableAnalysis;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
@@ -21,7 +22,6 @@ import io.sealflow.planner.change.ComponentChange.Risk;
 import io.sealflow.planner.plan.Planner;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.metadata.ComponentStart;
-import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.protocol.topology.Bundle;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -315,7 +315,8 @@ public final class ChangeAnalyzer {
   private ComponentChange addStoredRangeRisk(ComponentChange change, StoredRanges storedRanges) {
     String name = change.name();
     boolean hasWaitingRows =
-        change.start() == ComponentStart.RESTORED && DelayedStreams.isBuffered(before, name, 0);
+        change.start() == ComponentStart.RESTORED
+            && WaitingRecordStreams.isBuffered(before, name, 0);
     if (!storedRanges.breaksMonotonicity(name, hasWaitingRows) || wasStoredRangeAccepted(name)) {
       return change;
     }

@@ -8,9 +8,9 @@ import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.operators.EarlierDefinition;
 import io.sealflow.plan.StoredExpressions;
-import io.sealflow.planner.change.DelayedValueComparison.Reader;
-import io.sealflow.planner.change.DelayedValues.Step;
-import io.sealflow.planner.change.DelayedValues.Value;
+import io.sealflow.planner.change.WaitingRecordComparison.Reader;
+import io.sealflow.planner.change.WaitingRecordPaths.Step;
+import io.sealflow.planner.change.WaitingRecordPaths.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives earlier definitions for the built-ins of the new pipeline from the paths of the running
  * one: it disables added conditions, and moves removed conditions and expressions to a component
- * that has their operands. The search is greedy, and {@link DelayedValueComparison} verifies it.
+ * that has their operands. The search is greedy, and {@link WaitingRecordComparison} verifies it.
  */
 final class DefinitionSynthesizer {
   /**
@@ -40,13 +40,13 @@ final class DefinitionSynthesizer {
   private static final int MAX_NODE_COUNT = 1000;
 
   private final PlannedVersion after;
-  private final DelayedValueComparison comparison;
+  private final WaitingRecordComparison comparison;
   private final Predicate<String> canHaveDefinitions;
   private final long version;
   private final List<Reader> readers;
 
   /** The values before the search, which an added reader must keep. */
-  private final DelayedValues initialValues;
+  private final WaitingRecordPaths initialValues;
 
   private Map<String, List<EarlierDefinition>> definitions;
   private int nodeCount;
@@ -54,7 +54,7 @@ final class DefinitionSynthesizer {
   /** Prepares the search for the range of record versions that ends with {@code version}. */
   DefinitionSynthesizer(
       PlannedVersion after,
-      DelayedValueComparison comparison,
+      WaitingRecordComparison comparison,
       Predicate<String> canHaveDefinitions,
       Map<String, List<EarlierDefinition>> definitions,
       long version) {
@@ -138,8 +138,8 @@ final class DefinitionSynthesizer {
 
   /** {@link #compareReaders} omits the fields that the running pipeline lacks at a reader. */
   private boolean keepsAddedFields(Map<String, List<EarlierDefinition>> previous) {
-    DelayedValues expected = comparison.describeValues(previous, version);
-    DelayedValues actual = comparison.describeValues(definitions, version);
+    WaitingRecordPaths expected = comparison.describeValues(previous, version);
+    WaitingRecordPaths actual = comparison.describeValues(definitions, version);
     for (Reader reader : readers) {
       String stream = reader.newStream();
       if (stream != null
@@ -179,7 +179,7 @@ final class DefinitionSynthesizer {
 
   /** Returns the differences at the compared readers, and then those at the added ones. */
   private List<PathDifference> compareReaders(Map<String, List<EarlierDefinition>> candidate) {
-    DelayedValues values = comparison.describeValues(candidate, version);
+    WaitingRecordPaths values = comparison.describeValues(candidate, version);
     return Stream.concat(
             readers.stream().map(reader -> comparison.comparePaths(reader, values, version)),
             comparison.getAddedReaders().stream()
@@ -226,7 +226,7 @@ final class DefinitionSynthesizer {
     List<Step> steps = pair.actual().steps();
     List<Map<String, EarlierDefinition>> edits = new ArrayList<>();
     for (String field : pair.fields()) {
-      Value value = DelayedValues.getValue(pair.expected().fields(), field);
+      Value value = WaitingRecordPaths.getValue(pair.expected().fields(), field);
       steps.reversed().forEach(step -> edits.addAll(replaceField(step, pair, field, value)));
     }
     pair.findSurplusConditions().forEach(value -> edits.add(removeCondition(steps, value)));
@@ -285,7 +285,7 @@ final class DefinitionSynthesizer {
   /** Returns an edit for each result of {@code step} that the reader gets as {@code field}. */
   private List<Map<String, EarlierDefinition>> replaceField(
       Step step, PathDifference.Pair pair, String field, Value value) {
-    int actualId = DelayedValues.getValue(pair.actual().fields(), field).id();
+    int actualId = WaitingRecordPaths.getValue(pair.actual().fields(), field).id();
     Expression expression = rewriteValue(value, step);
     if (expression == null || !(step.component() instanceof Component.Mapping mapping)) {
       return List.of();
@@ -329,8 +329,8 @@ final class DefinitionSynthesizer {
       @Nullable Expression condition, Step step, Value value) {
     Predicate<Expression> isRemoved =
         conjunct -> initialValues.describeExpression(conjunct, step.fields()).id() == value.id();
-    return DelayedValues.splitConjunction(condition).anyMatch(isRemoved)
-        ? joinConjuncts(DelayedValues.splitConjunction(condition).filter(isRemoved.negate()))
+    return WaitingRecordPaths.splitConjunction(condition).anyMatch(isRemoved)
+        ? joinConjuncts(WaitingRecordPaths.splitConjunction(condition).filter(isRemoved.negate()))
         : condition;
   }
 
@@ -357,13 +357,14 @@ final class DefinitionSynthesizer {
         .map(
             added ->
                 joinConjuncts(
-                    Stream.concat(DelayedValues.splitConjunction(condition), Stream.of(added))));
+                    Stream.concat(
+                        WaitingRecordPaths.splitConjunction(condition), Stream.of(added))));
   }
 
   private static EarlierDefinition setInputCondition(Step step, @Nullable Expression condition) {
     Map<Integer, Expression> conditions = new HashMap<>(step.definition().inputConditions());
     conditions.remove(step.input());
-    if (condition != null && !condition.equals(DelayedValues.TRUE)) {
+    if (condition != null && !condition.equals(WaitingRecordPaths.TRUE)) {
       conditions.put(step.input(), condition);
     }
     return step.definition().withInputConditions(conditions);
@@ -372,7 +373,7 @@ final class DefinitionSynthesizer {
   private static Expression joinConjuncts(Stream<Expression> conjuncts) {
     List<Expression> operands = conjuncts.toList();
     return switch (operands.size()) {
-      case 0 -> DelayedValues.TRUE;
+      case 0 -> WaitingRecordPaths.TRUE;
       case 1 -> operands.getFirst();
       default -> new Expression.And(operands);
     };
@@ -397,13 +398,14 @@ final class DefinitionSynthesizer {
     }
     Schema schema = getSchema(step);
     for (int index = 0; index < schema.size(); index++) {
-      if (DelayedValues.getValue(step.fields(), schema.getField(index).name()).id() == value.id()) {
+      if (WaitingRecordPaths.getValue(step.fields(), schema.getField(index).name()).id()
+          == value.id()) {
         return new Expression.FieldReference(schema.getField(index), index);
       }
     }
     if (expression == null || ++nodeCount > MAX_NODE_COUNT) {
       nodeCount = MAX_NODE_COUNT + 1;
-      return DelayedValues.TRUE;
+      return WaitingRecordPaths.TRUE;
     }
     Iterator<Value> operands = value.operands().iterator();
     return Expressions.mapOperands(expression, _ -> inlineValue(operands.next(), step));

@@ -1,7 +1,7 @@
 package io.sealflow.planner.change;
 
-import io.sealflow.planner.change.DelayedValues.Path;
-import io.sealflow.planner.change.DelayedValues.Value;
+import io.sealflow.planner.change.WaitingRecordPaths.Path;
+import io.sealflow.planner.change.WaitingRecordPaths.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,7 +22,7 @@ record PathDifference(
   /**
    * A value that can fail in {@code path} for a row that the expected path drops first.
    *
-   * @param missingGuards see {@link DelayedValues.Evaluation#findMissingGuards}
+   * @param missingGuards see {@link WaitingRecordPaths.Evaluation#findMissingGuards}
    */
   record UnguardedValue(Path path, int id, List<Value> missingGuards) {
     /** Returns the condition that contains the value; empty for a field. */
@@ -48,8 +48,8 @@ record PathDifference(
               .filter(name -> expected.fields().containsKey(name))
               .filter(
                   name ->
-                      DelayedValues.getValue(expected.fields(), name).id()
-                          != DelayedValues.getValue(actual.fields(), name).id())
+                      WaitingRecordPaths.getValue(expected.fields(), name).id()
+                          != WaitingRecordPaths.getValue(actual.fields(), name).id())
               .toList(),
           countAddedFailures(expected, actual));
     }

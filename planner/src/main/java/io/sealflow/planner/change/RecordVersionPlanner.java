@@ -1,7 +1,7 @@
 package io.sealflow.planner.change;
 
-import static io.sealflow.planner.change.DelayedStreams.isBuffered;
-import static io.sealflow.planner.change.DelayedStreams.isUnordered;
+import static io.sealflow.planner.change.WaitingRecordStreams.isBuffered;
+import static io.sealflow.planner.change.WaitingRecordStreams.isUnordered;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
@@ -38,7 +38,7 @@ final class RecordVersionPlanner {
   private final Map<String, ComponentChange> changes;
   private final RecordVersions running;
 
-  private final DelayedStreams delayedStreams;
+  private final WaitingRecordStreams waitingRecordStreams;
   private final Map<String, Map<String, Long>> minVersions = new TreeMap<>();
   private final Map<String, List<EarlierDefinition>> definitions = new TreeMap<>();
   private final Map<String, Set<Integer>> versionedInputs = new TreeMap<>();
@@ -57,7 +57,7 @@ final class RecordVersionPlanner {
     this.changes = changes;
     running = before.plan().graph().getRecordVersions();
     currentVersion = running.current();
-    delayedStreams = new DelayedStreams(after, this::inheritsWaitingRows);
+    waitingRecordStreams = new WaitingRecordStreams(after, this::inheritsWaitingRows);
     for (String name : after.analysis().components().keySet()) {
       addPredecessor(name);
       Map<String, Long> versions = running.minVersions().get(predecessors.getOrDefault(name, name));
@@ -70,15 +70,15 @@ final class RecordVersionPlanner {
     // records.
     if (!before.bundle().pipelineText().equals(after.bundle().pipelineText())) {
       var comparison =
-          new DelayedValueComparison(
+          new WaitingRecordComparison(
               before,
               after,
-              new DelayedStreams(before, this::inheritsWaitingRows),
-              delayedStreams,
+              new WaitingRecordStreams(before, this::inheritsWaitingRows),
+              waitingRecordStreams,
               predecessors,
               name -> hasStart(name, ComponentStart.RESTORED));
       synthesizeDefinitions(comparison);
-      verifyDelayedValues(comparison);
+      verifyWaitingRecordPaths(comparison);
     }
     // The output of a component that starts anew has no earlier definitions.
     after.analysis().components().keySet().stream()
@@ -87,13 +87,14 @@ final class RecordVersionPlanner {
     definitions
         .keySet()
         .forEach(
-            name -> delayedStreams.visitInputs(name, versionedStreams, this::addVersionedInput));
+            name ->
+                waitingRecordStreams.visitInputs(name, versionedStreams, this::addVersionedInput));
   }
 
   private void addPredecessor(String name) {
     if (appliesToEarlierRecords(name)) {
       predecessors.put(name, name);
-    } else if (delayedStreams.reachesComponent(name) && !after.hasState(name)) {
+    } else if (waitingRecordStreams.reachesComponent(name) && !after.hasState(name)) {
       (after.getComponent(name) instanceof Component.Mapping
               ? new MapPredecessors(before, after).findPredecessor(name)
               : findRenamedComponent(name))
@@ -111,7 +112,7 @@ final class RecordVersionPlanner {
         .min(Comparator.comparing(each -> !isUnchanged(each, name)));
   }
 
-  private void synthesizeDefinitions(DelayedValueComparison comparison) {
+  private void synthesizeDefinitions(WaitingRecordComparison comparison) {
     for (long version : comparison.findVersions()) {
       var synthesized =
           new DefinitionSynthesizer(
@@ -133,7 +134,7 @@ final class RecordVersionPlanner {
    * version, so an acceptance applies only the new pipeline's definitions to them. That can affect
    * other readers, so the comparison repeats until no definition is removed.
    */
-  private void verifyDelayedValues(DelayedValueComparison comparison) {
+  private void verifyWaitingRecordPaths(WaitingRecordComparison comparison) {
     Set<String> refusedNames = Set.copyOf(risks.keySet());
     Set<String> unprovenNames = new HashSet<>();
     Map<String, String> refusedValues = new TreeMap<>();
@@ -172,7 +173,9 @@ final class RecordVersionPlanner {
   private void raiseMinVersions(String name, Predicate<String> isSelected) {
     if (currentVersion > 0) {
       after.getComponent(name).getInputs().stream()
-          .filter(input -> isSelected.test(input.name()) && delayedStreams.contains(input.stream()))
+          .filter(
+              input ->
+                  isSelected.test(input.name()) && waitingRecordStreams.contains(input.stream()))
           .forEach(
               input ->
                   minVersions
@@ -229,7 +232,7 @@ final class RecordVersionPlanner {
       String name = entry.getKey();
       if (!Objects.requireNonNull(changes.get(name)).isAccepted()
           && (before.hasOtherCode(entry.getValue(), after, name) || hasOtherExpiry(name))) {
-        delayedStreams.visitInputs(
+        waitingRecordStreams.visitInputs(
             name,
             new HashSet<>(),
             (upstream, input) -> {
@@ -270,7 +273,7 @@ final class RecordVersionPlanner {
     return isInBothVersions(name)
         && (!after.hasState(name) || hasStart(name, ComponentStart.RESTORED))
         && !(component instanceof Component.Aggregate aggregate && !aggregate.running())
-        && delayedStreams.reachesComponent(name);
+        && waitingRecordStreams.reachesComponent(name);
   }
 
   private void addVersionedInput(String name, int input) {
@@ -393,7 +396,7 @@ final class RecordVersionPlanner {
   /** Only a confluent {@code when} can differ between the records of an unordered component. */
   private boolean staysConfluent(String name, List<EarlierDefinition> earlier) {
     return !isUnordered(after, name)
-        || delayedStreams.findInputs(name).allMatch(input -> isBuffered(after, name, input))
+        || waitingRecordStreams.findInputs(name).allMatch(input -> isBuffered(after, name, input))
         || (after.getComponent(name) instanceof Component.Threshold threshold
             && before.analysis().getComponent(name).thresholdViolation() == null
             && (isUnordered(before, name) || running.getEarlierDefinitions(name).isEmpty())

@@ -104,7 +104,7 @@ final class StateHistories {
     boolean hasEqualFile = before.bundle().pipelineText().equals(after.bundle().pipelineText());
     return canGetStoredRows(before, after, name)
         && before.getStage(name).mode().isOrdered()
-        && DelayedStreams.isUnordered(after, name)
+        && WaitingRecordStreams.isUnordered(after, name)
         && after.analysis().getComponent(name).dependsOnInputRanges()
         // With an equal file, the definitions differ only by the rules of a release.
         && hasMixedInput(before, hasEqualFile ? before : after, name);

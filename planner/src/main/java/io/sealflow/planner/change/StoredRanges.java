@@ -74,7 +74,7 @@ record StoredRanges(PlannedVersion version, ComponentVariants variants, List<Sto
    * @param hasWaitingRows whether it has stored rows that its aggregates do not hold yet
    */
   boolean breaksMonotonicity(String name, boolean hasWaitingRows) {
-    if (!DelayedStreams.isUnordered(version, name)
+    if (!WaitingRecordStreams.isUnordered(version, name)
         || !(version.getComponent(name) instanceof Component.Threshold threshold)) {
       return false;
     }

@@ -1,8 +1,8 @@
 package io.sealflow.planner.plan;
 
 import io.sealflow.analyzer.TableAnalysis;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.SealTerm;
-import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.protocol.topology.SinkKey;
 import java.util.List;
 

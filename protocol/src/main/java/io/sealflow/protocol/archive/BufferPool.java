@@ -1,6 +1,6 @@
 package io.sealflow.protocol.archive;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.sealflow.protocol.archive;
 
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.archive;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.EncodedBatch;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.topology.SealSpec;

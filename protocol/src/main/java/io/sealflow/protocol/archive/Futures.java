@@ -1,6 +1,6 @@
 package io.sealflow.protocol.archive;
 
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.ObjectStoreException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.codec;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedChunk.Range;
 import io.sealflow.protocol.log.LogDependency;

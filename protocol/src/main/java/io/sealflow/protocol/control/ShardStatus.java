@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *     entries; empty if unknown
  * @param isDelayingOutput whether a quorum needs it, and it keeps falling behind a current peer
  * @param checkpointBytes the size of all files of {@code checkpoint}
+ * @param isDeferringInput whether it has committed all output that it can produce without a further
+ *     step, and leaves the rest of its input in the logs to save memory or disk space
+ * @param stepSliceCount rises while it works on a step, which can take minutes with a large state
  */
 public record ShardStatus(
     int stage,
@@ -49,7 +52,9 @@ public record ShardStatus(
     @Nullable LogDependency cuts,
     List<RecordEnd> recordEnds,
     boolean isDelayingOutput,
-    long checkpointBytes) {
+    long checkpointBytes,
+    boolean isDeferringInput,
+    long stepSliceCount) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -79,6 +84,8 @@ public record ShardStatus(
         alarm,
         null,
         List.of(),
+        false,
+        0,
         false,
         0);
   }

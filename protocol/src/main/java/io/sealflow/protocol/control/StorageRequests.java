@@ -6,12 +6,17 @@ import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that explain why full journals stop a pipeline. */
 public final class StorageRequests implements MessageCatalog {
-  /** Says that a node's journal gives writers no credit. The reply holds the alarm of that node. */
+  /**
+   * Says that a node's journal gives writers no credit. The reply holds the alarm of that node.
+   *
+   * @param disk null unless the free disk space limits the journal
+   */
   @MessageType(id = 262)
-  public record ReportFullJournal(int nodeId, List<RetainedBytes> groups)
+  public record ReportFullJournal(int nodeId, List<RetainedBytes> groups, @Nullable DiskUsage disk)
       implements ControlRequest<StorageAlarms> {
     @Override
     public Class<StorageAlarms> getReplyType() {
@@ -21,6 +26,13 @@ public final class StorageRequests implements MessageCatalog {
 
   /** The size of a log group's entries in one journal. */
   public record RetainedBytes(LogGroup group, long byteCount) {}
+
+  /**
+   * What a node knows of its disk, apart from its journal.
+   *
+   * @param shardBytes the state, checkpoints and copies of checkpoints of its shards
+   */
+  public record DiskUsage(long freeBytes, long shardBytes) {}
 
   /** Returns the alarms of all nodes. */
   @MessageType(id = 263, senders = Principal.Role.PRODUCER)

@@ -3,7 +3,7 @@ package io.sealflow.protocol.control;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.metadata.HistoryPosition;
-import io.sealflow.protocol.metadata.ReleasedCursorAcceptance;
+import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
@@ -104,9 +104,9 @@ public final class SubscriptionRequests implements MessageCatalog {
     }
   }
 
-  /** Stores the {@link ReleasedCursorAcceptance}. */
+  /** Stores the {@link LegacyCursorAcceptance}. */
   @MessageType(id = 295, senders = Role.ADMIN)
-  public record AcceptReleasedCursors() implements ControlRequest<Done> {
+  public record AcceptLegacyCursors() implements ControlRequest<Done> {
     @Override
     public Class<Done> getReplyType() {
       return Done.class;
@@ -115,7 +115,7 @@ public final class SubscriptionRequests implements MessageCatalog {
 
   /**
    * Asks whether the cluster's history contains {@code position}. It contains {@link
-   * HistoryPosition#UNKNOWN} after {@link AcceptReleasedCursors}.
+   * HistoryPosition#UNKNOWN} after {@link AcceptLegacyCursors}.
    */
   @MessageType(id = 214, senders = Role.CONSUMER, allowsSinkReaders = true)
   public record CheckHistory(HistoryPosition position) implements ControlRequest<HistoryCheck> {

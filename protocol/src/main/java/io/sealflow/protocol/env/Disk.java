@@ -31,6 +31,9 @@ public interface Disk {
 
   long getFreeBytes();
 
+  /** Returns the size of the files in this directory and below it. It visits each of them. */
+  long measureUsedBytes();
+
   /** Returns the feature level of the data directory. No file may be written at a later one. */
   int getFeatureLevel();
 

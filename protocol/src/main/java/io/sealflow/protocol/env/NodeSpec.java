@@ -34,10 +34,6 @@ public record NodeSpec(
     return new NodeSpec(id, name, zone, host, port, httpPort, newRoles, process);
   }
 
-  public NodeSpec withProcess(String newProcess) {
-    return new NodeSpec(id, name, zone, host, port, httpPort, roles, newProcess);
-  }
-
   /** Returns whether {@code other} is this node, or runs in the same JVM. */
   public boolean sharesProcess(NodeSpec other) {
     return process.equals(other.process);

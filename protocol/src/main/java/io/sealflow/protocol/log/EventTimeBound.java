@@ -1,7 +1,7 @@
 package io.sealflow.protocol.log;
 
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.protocol.batch.EncodedBatch;
-import io.sealflow.protocol.bytes.WireFormatException;
 import io.sealflow.protocol.topology.SealSpec;
 import org.jspecify.annotations.Nullable;
 

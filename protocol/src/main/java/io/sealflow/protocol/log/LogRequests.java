@@ -112,11 +112,16 @@ public final class LogRequests implements MessageCatalog {
    * @param metadataVersion 0, or the metadata version whose closed region and archived marks the
    *     state's marks may lack
    * @param restoreMillis 0, or the time of a restore whose losses the producer has yet to resend
+   * @param isResendDue whether the producer's name has saved nothing since a restore
    */
   public record OpenedSegment(
-      Segment segment, ProducerState startState, long metadataVersion, long restoreMillis) {
+      Segment segment,
+      ProducerState startState,
+      long metadataVersion,
+      long restoreMillis,
+      boolean isResendDue) {
     public OpenedSegment(Segment segment, ProducerState startState, long metadataVersion) {
-      this(segment, startState, metadataVersion, 0);
+      this(segment, startState, metadataVersion, 0, false);
     }
   }
 

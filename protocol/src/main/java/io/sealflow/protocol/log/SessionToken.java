@@ -1,6 +1,6 @@
 package io.sealflow.protocol.log;
 
-import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.Checksums;

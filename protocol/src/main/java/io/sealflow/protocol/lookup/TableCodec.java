@@ -2,13 +2,13 @@ package io.sealflow.protocol.lookup;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
 import io.sealflow.protocol.batch.Timestamps;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.engine.Hashes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

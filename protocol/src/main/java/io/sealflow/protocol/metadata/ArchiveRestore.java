@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation of the archive, which the restore has begun
  * @param pointMillis the time of the restore point
+ * @param restoreMillis the wall clock time of the restore
  * @param lastTimeline the number of the last timeline of the restore point
  * @param pipelineVersion the number of its active version
  * @param outputEnds the end of each output log at the restore point
@@ -21,6 +22,7 @@ public record ArchiveRestore(
     int generation,
     String pointKey,
     long pointMillis,
+    long restoreMillis,
     int lastTimeline,
     int pipelineVersion,
     List<LogPosition> outputEnds,
@@ -46,7 +48,7 @@ public record ArchiveRestore(
   }
 
   /** Returns the first restore after {@code timeline} began, or null if there has been none. */
-  public static @Nullable ArchiveRestore findFirstAfter(
+  private static @Nullable ArchiveRestore findFirstAfter(
       ClusterMetadata metadata, Timeline timeline) {
     Timeline stored = metadata.getRecord(timeline.getKey(), Timeline.class);
     boolean isLost = stored == null ? !isDeleted(metadata, timeline) : !stored.equals(timeline);
@@ -60,8 +62,25 @@ public record ArchiveRestore(
         .orElse(null);
   }
 
+  /** Returns the restores since {@code position}, oldest first; none for an unknown position. */
+  public static List<ArchiveRestore> listSince(ClusterMetadata metadata, HistoryPosition position) {
+    ArchiveRestore first =
+        position.equals(HistoryPosition.UNKNOWN)
+            ? null
+            : findFirstAfter(metadata, position.timeline());
+    return metadata.getRecords(RecordKey.Kind.ARCHIVE_RESTORE, ArchiveRestore.class).stream()
+        .filter(restore -> first != null && restore.generation >= first.generation)
+        .toList();
+  }
+
   private static boolean isDeleted(ClusterMetadata metadata, Timeline absent) {
     return absent.number() <= HistoryPosition.getLatest(metadata).timeline().number();
+  }
+
+  /** Returns whether the restore point has every entry before {@code positions}. */
+  public boolean containsPositions(List<LogPosition> positions) {
+    Map<LogId, Long> ends = getEndOffsets();
+    return positions.stream().allMatch(each -> each.offset() <= ends.getOrDefault(each.log(), 0L));
   }
 
   /** Returns the ends by log; a log without entries is absent. */

@@ -28,11 +28,11 @@ public sealed interface MetadataRecord
         Revocations,
         DigestArchive,
         EndedTopology,
-        ReleasedLogEnds,
+        LegacyLogEnds,
         ArchivedMarkPage,
         ProducerOpening,
         HeldSources,
-        ReleasedCursorAcceptance,
+        LegacyCursorAcceptance,
         ControllerSet,
         SinkExpiry,
         ShardGeneration,
@@ -42,6 +42,7 @@ public sealed interface MetadataRecord
         ArchiveRestore,
         PendingDownloads,
         PendingResend,
-        SnapshotChunk {
+        SnapshotChunk,
+        RestoredPosition {
   RecordKey getKey();
 }

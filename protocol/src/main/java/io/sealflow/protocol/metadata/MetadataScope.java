@@ -65,6 +65,7 @@ public enum MetadataScope {
           RESHARDING,
           PENDING_DOWNLOADS,
           PENDING_RESEND,
+          RESTORED_POSITION,
           SNAPSHOT_CHUNK,
           HANDOVER ->
           this == NODE;

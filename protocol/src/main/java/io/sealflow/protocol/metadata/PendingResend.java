@@ -7,11 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A member of a restored cluster that has yet to resend what the restore has lost. If it holds
  * windows, it neither expires nor seals automatically.
- *
- * @param restoreMillis the wall clock time of the restore
  */
-public record PendingResend(int source, String producer, long restoreMillis)
-    implements MetadataRecord {
+public record PendingResend(int source, String producer) implements MetadataRecord {
 
   public static RecordKey getKey(int source, String producer) {
     return new RecordKey(RecordKey.Kind.PENDING_RESEND, source, 0, producer);
@@ -27,7 +24,7 @@ public record PendingResend(int source, String producer, long restoreMillis)
   }
 
   /** Returns false if the source has no seal, or gives the resent events new times. */
-  public boolean holdsWindows(ClusterMetadata metadata) {
+  public static boolean holdsWindows(ClusterMetadata metadata, int source) {
     Source declared = metadata.getVersions().topology().sources().get(source);
     return declared.seal() != null && !declared.isSelfSealing();
   }

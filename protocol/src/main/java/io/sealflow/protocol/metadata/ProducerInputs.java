@@ -165,6 +165,11 @@ public record ProducerInputs(
         source, producer, revision, writerId, sequence, inputs, owner, externalInput, knownFiles);
   }
 
+  public ProducerInputs withWriterId(long id) {
+    return new ProducerInputs(
+        source, producer, revision, id, lastSequence, inputs, owner, externalInput, knownFiles);
+  }
+
   public ProducerInputs withOwner(@Nullable String newOwner, @Nullable ExternalInput input) {
     return new ProducerInputs(
         source, producer, revision, writerId, lastSequence, inputs, newOwner, input, knownFiles);

@@ -45,7 +45,8 @@ public record RecordKey(Kind kind, int first, int second, String name)
     ARCHIVE_RESTORE,
     PENDING_DOWNLOADS,
     PENDING_RESEND,
-    SNAPSHOT_CHUNK
+    SNAPSHOT_CHUNK,
+    RESTORED_POSITION
   }
 
   public static RecordKey of(Kind kind, int first, int second) {

@@ -73,77 +73,38 @@ public record Replacement(
 
   public Replacement withPause(long wallClockMillis) {
     Timeout started = new Timeout(timeout.durationMillis, wallClockMillis);
-    return new Replacement(
-        id,
-        Phase.PAUSING,
-        started,
-        deployment,
-        version,
-        components,
-        futureDatedSources,
-        sourcesSealedAhead,
-        barrier,
-        outputEnds,
-        cancelReason);
+    return copyWith(Phase.PAUSING, started, barrier, outputEnds, cancelReason);
   }
 
   public Replacement withPhase(Phase newPhase) {
-    return new Replacement(
-        id,
-        newPhase,
-        timeout,
-        deployment,
-        version,
-        components,
-        futureDatedSources,
-        sourcesSealedAhead,
-        barrier,
-        outputEnds,
-        cancelReason);
+    return copyWith(newPhase, timeout, barrier, outputEnds, cancelReason);
   }
 
   public Replacement withBarrier(Barrier newBarrier) {
+    return copyWith(Phase.DRAINING, timeout, newBarrier, outputEnds, cancelReason);
+  }
+
+  public Replacement withOutputEnds(List<LogEnd> ends) {
+    return copyWith(Phase.CHECKPOINTING, timeout, barrier, ends, cancelReason);
+  }
+
+  public Replacement withCancelReason(String reason) {
+    return copyWith(Phase.CANCELLED, timeout, barrier, outputEnds, reason);
+  }
+
+  private Replacement copyWith(
+      Phase newPhase, Timeout newTimeout, Barrier newBarrier, List<LogEnd> ends, String reason) {
     return new Replacement(
         id,
-        Phase.DRAINING,
-        timeout,
+        newPhase,
+        newTimeout,
         deployment,
         version,
         components,
         futureDatedSources,
         sourcesSealedAhead,
         newBarrier,
-        outputEnds,
-        cancelReason);
-  }
-
-  public Replacement withOutputEnds(List<LogEnd> ends) {
-    return new Replacement(
-        id,
-        Phase.CHECKPOINTING,
-        timeout,
-        deployment,
-        version,
-        components,
-        futureDatedSources,
-        sourcesSealedAhead,
-        barrier,
         ends,
-        cancelReason);
-  }
-
-  public Replacement withCancelReason(String reason) {
-    return new Replacement(
-        id,
-        Phase.CANCELLED,
-        timeout,
-        deployment,
-        version,
-        components,
-        futureDatedSources,
-        sourcesSealedAhead,
-        barrier,
-        outputEnds,
         reason);
   }
 }

@@ -1,8 +1,8 @@
 package io.sealflow.protocol.seal;
 
-import io.sealflow.protocol.bytes.WireFormatException;
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.topology;
 
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.sealflow.protocol.topology;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
-import io.sealflow.protocol.time.TimeMapping;
+import io.sealflow.columnar.time.TimeMapping;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.sealflow.protocol.topology;
 
 import io.sealflow.api.Schema;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.seal.SealMap;
-import io.sealflow.protocol.time.StoredZone;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,8 +2,8 @@ package io.sealflow.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;

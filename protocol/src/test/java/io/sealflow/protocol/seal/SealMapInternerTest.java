@@ -2,8 +2,8 @@ package io.sealflow.protocol.seal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;

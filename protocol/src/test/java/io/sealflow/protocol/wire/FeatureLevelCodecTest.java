@@ -3,7 +3,7 @@ package io.sealflow.protocol.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.Arrays;

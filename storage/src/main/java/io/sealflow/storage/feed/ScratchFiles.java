@@ -8,17 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recomputable records in files that are never synced, so the page cache holds them while memory
- * lasts. A file is deleted with its last record, and all are deleted at a start.
+ * lasts. A file is deleted with its last record. The owner deletes the directory at a start.
  */
-final class ScratchFiles {
-  private static final String DIRECTORY_NAME = "feed-cache";
-  private static final int FILE_BYTES = 16 << 20;
-
+public final class ScratchFiles {
   /** Where a record is stored. */
-  record Location(ScratchFile file, int position, int sizeBytes, int checksum) {}
+  public record Location(ScratchFile file, int position, int sizeBytes, int checksum) {}
 
   /** A file and the number of its records that have not been released. */
-  static final class ScratchFile {
+  public static final class ScratchFile {
     private final Disk directory;
     private final String name;
     private final DiskFile content;
@@ -33,25 +30,29 @@ final class ScratchFiles {
   }
 
   private final Disk disk;
+  private final String directoryName;
+  private final int fileBytes;
   private @Nullable Disk directory;
   private @Nullable ScratchFile lastFile;
   private long fileCount;
   private long usedBytes;
 
-  ScratchFiles(Disk disk) {
+  /** Creates an empty set of files, each of which is full at {@code fileBytes}. */
+  public ScratchFiles(Disk disk, String directoryName, int fileBytes) {
     this.disk = disk;
-    disk.delete(DIRECTORY_NAME);
+    this.directoryName = directoryName;
+    this.fileBytes = fileBytes;
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return usedBytes;
   }
 
-  Location append(byte[] record) {
+  public Location append(byte[] record) {
     if (directory == null) {
-      directory = disk.openDirectory(DIRECTORY_NAME);
+      directory = disk.openDirectory(directoryName);
     }
-    if (lastFile == null || lastFile.recordCount == 0 || lastFile.sizeBytes >= FILE_BYTES) {
+    if (lastFile == null || lastFile.recordCount == 0 || lastFile.sizeBytes >= fileBytes) {
       lastFile = new ScratchFile(directory, String.valueOf(fileCount++));
     }
     Location location =
@@ -64,7 +65,7 @@ final class ScratchFiles {
   }
 
   /** Returns null if the record is corrupt. */
-  byte @Nullable [] read(Location location) {
+  public byte @Nullable [] read(Location location) {
     byte[] record = new byte[location.sizeBytes];
     int readBytes = location.file.content.read(location.position, ByteBuffer.wrap(record));
     return readBytes == record.length && Checksums.computeCrc32c(record) == location.checksum
@@ -72,7 +73,7 @@ final class ScratchFiles {
         : null;
   }
 
-  void release(Location location) {
+  public void release(Location location) {
     ScratchFile file = location.file;
     if (--file.recordCount == 0) {
       usedBytes -= file.sizeBytes;

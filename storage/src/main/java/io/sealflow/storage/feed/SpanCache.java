@@ -20,6 +20,8 @@ import java.util.function.Predicate;
  * once for as long as its span stays here (journal/span-cache.md). The oldest spans leave first.
  */
 final class SpanCache {
+  private static final String DIRECTORY_NAME = "feed-cache";
+  private static final int FILE_BYTES = 16 << 20;
   private static final long MAX_DISK_BYTES = 8L << 30;
   private static final long MAX_HEAP_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
@@ -53,7 +55,8 @@ final class SpanCache {
 
   SpanCache(Disk disk) {
     this.disk = disk;
-    files = new ScratchFiles(disk);
+    disk.delete(DIRECTORY_NAME);
+    files = new ScratchFiles(disk, DIRECTORY_NAME, FILE_BYTES);
     updateBudget();
   }
 

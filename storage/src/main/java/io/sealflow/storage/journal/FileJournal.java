@@ -2,7 +2,7 @@ package io.sealflow.storage.journal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
@@ -221,6 +221,11 @@ public final class FileJournal implements Journal {
   @Override
   public boolean isFull(LogId log, long offset) {
     return space.isFull(log, offset);
+  }
+
+  /** Returns whether the free disk space is a lower limit than the budget. */
+  public boolean isLimitedByDisk() {
+    return space.isLimitedByDisk();
   }
 
   /** Makes the budget leave disk space for a checkpoint, without which no log is truncated. */

@@ -2,7 +2,7 @@ package io.sealflow.storage.journal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.RecordCodec;

@@ -28,6 +28,7 @@ final class JournalSpace {
   private long measuredWrittenBytes = -1;
   private long garbageBytes;
   private long liveBytes;
+  private boolean isLimitedByDisk;
 
   JournalSpace(
       JournalSettings settings,
@@ -45,6 +46,10 @@ final class JournalSpace {
 
   long getLiveBytes() {
     return liveBytes;
+  }
+
+  boolean isLimitedByDisk() {
+    return isLimitedByDisk;
   }
 
   void setBudgetBytes(long newBudgetBytes) {
@@ -110,12 +115,14 @@ final class JournalSpace {
     for (LogIndex index : indexes.getValues()) {
       stateBytes += index.getStateBytes();
     }
-    long unusedBytes =
-        Math.min(
-            budgetBytes - (files.getUsedBytes() - stateBytes - Math.min(stateBytes, garbageBytes)),
-            availableBytes
-                - reserveBytes
-                - (long) (CHECKPOINT_GROWTH_FACTOR * (double) checkpointBytes.getAsLong()));
+    long unusedBudgetBytes =
+        budgetBytes - (files.getUsedBytes() - stateBytes - Math.min(stateBytes, garbageBytes));
+    long unusedDiskBytes =
+        availableBytes
+            - reserveBytes
+            - (long) (CHECKPOINT_GROWTH_FACTOR * (double) checkpointBytes.getAsLong());
+    isLimitedByDisk = unusedDiskBytes < unusedBudgetBytes && recordCount <= MAX_RECORD_COUNT;
+    long unusedBytes = Math.min(unusedBudgetBytes, unusedDiskBytes);
     creditPolicy.updateSpace(
         recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
         availableBytes,

@@ -2,8 +2,8 @@ package io.sealflow.storage.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.logclient.writer.PeerOutbox;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;

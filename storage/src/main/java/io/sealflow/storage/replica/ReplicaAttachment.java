@@ -1,7 +1,7 @@
 package io.sealflow.storage.replica;
 
-import io.sealflow.protocol.bytes.WireReader;
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages.Checkpoint;
 import io.sealflow.protocol.log.ProducerState;

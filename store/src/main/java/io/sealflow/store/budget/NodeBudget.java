@@ -23,6 +23,12 @@ public final class NodeBudget implements MemoryBudget {
   /** A lower limit would make spills small, and their merges wide. */
   private static final double MIN_LIMIT_SHARE = 0.25;
 
+  /** Without disk space, all steps together may add one part in this many to the state pool. */
+  private static final int STEP_GROWTH_DIVISOR = 16;
+
+  /** Any heap holds this much, and only an operator may be able to end a wait for disk space. */
+  private static final long MIN_STEP_GROWTH_BYTES = 1 << 20;
+
   /** A buffer with a backlog loses its permission to add more before any other does. */
   private final class BufferAccount implements Account {
     private long accountBytes;
@@ -64,6 +70,9 @@ public final class NodeBudget implements MemoryBudget {
 
   /** By spill directory, the disk space for which a window waits. */
   private final Map<Disk, Long> spillRequests = new HashMap<>();
+
+  /** By spill directory, the least heap of its engine's state in the steps since that request. */
+  private final Map<Disk, Long> minStateBytes = new HashMap<>();
 
   public NodeBudget(long limitBytes) {
     this(new MemoryPool(Long.MAX_VALUE), limitBytes, () -> Long.MAX_VALUE);
@@ -180,6 +189,7 @@ public final class NodeBudget implements MemoryBudget {
   @Override
   public void cancelSpillRequest(Disk spillDirectory) {
     spillRequests.remove(spillDirectory);
+    minStateBytes.remove(spillDirectory);
   }
 
   /**
@@ -193,6 +203,22 @@ public final class NodeBudget implements MemoryBudget {
             > statePool.getCapacityBytes() / 4;
     Long requestedBytes = isPoolExhausted ? spillRequests.get(spillDirectory) : null;
     return requestedBytes != null && !requestSpillSpace(spillDirectory, requestedBytes);
+  }
+
+  /**
+   * As {@link #awaitsEvictionSpace}, during a step. A step that closes windows frees memory and may
+   * continue, but one that releases rows can add any amount of state.
+   *
+   * @param stateBytes returns the heap of the engine's state
+   */
+  public boolean awaitsEvictionSpaceInStep(Disk spillDirectory, LongSupplier stateBytes) {
+    if (!awaitsEvictionSpace(spillDirectory)) {
+      return false;
+    }
+    long currentBytes = stateBytes.getAsLong();
+    long growthBytes = currentBytes - minStateBytes.merge(spillDirectory, currentBytes, Math::min);
+    long shareBytes = maxStateBytes / STEP_GROWTH_DIVISOR / spillRequests.size();
+    return growthBytes > Math.max(MIN_STEP_GROWTH_BYTES, shareBytes);
   }
 
   @Override
@@ -210,7 +236,7 @@ public final class NodeBudget implements MemoryBudget {
   }
 
   /** A nearly full heap lowers the capacity of the state pool, and the rows' limit with it. */
-  private long getCurrentLimitBytes() {
+  public long getCurrentLimitBytes() {
     long capacityBytes = statePool.getCapacityBytes();
     return capacityBytes >= maxStateBytes
         ? limitBytes

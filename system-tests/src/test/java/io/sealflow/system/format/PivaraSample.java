@@ -2,7 +2,7 @@ package io.sealflow.system.format;
 
 import io.sealflow.api.Field;
 import io.sealflow.engine.PipelineCompiler;
-import io.sealflow.migration.ReleasedBundles;
+import io.sealflow.migration.LegacyBundles;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -64,7 +64,7 @@ final class PivaraSample {
         Bundles.load(Path.of("../examples/pivara/pipeline.yaml"), List.of(), Map.of("shards", "2"));
     Bundle released =
         new Bundle(bundle.pipelineText(), bundle.tables(), bundle.jars(), bundle.options());
-    pipeline = new PipelineCompiler().compile(ReleasedBundles.addMissingPlan(released));
+    pipeline = new PipelineCompiler().compile(LegacyBundles.addMissingPlan(released));
     topology = pipeline.getTopology();
     for (int stage = 0; stage < topology.stages().size(); stage++) {
       runStage(stage);

@@ -17,7 +17,8 @@ public record NodeCounts(int ingestCount, int workerCount) {
       case MAIN ->
           new NodeCounts(
               countNodes(rate, 7_000_000), countNodes(rate, hasRareMarks ? 700_000 : 5_000_000));
-      case PIVARA, REALTIME, HISTORY ->
+      case REALTIME -> new NodeCounts(countNodes(rate, 2_000_000), countNodes(rate, 500_000));
+      case PIVARA, HISTORY ->
           new NodeCounts(countNodes(rate, 2_000_000), countNodes(rate, 700_000));
       case VELOCITY -> new NodeCounts(countNodes(rate, 2_000_000), countNodes(rate, 400_000));
       case SEQUENCE -> new NodeCounts(countNodes(rate, 2_500_000), REPLICA_COUNT);

@@ -1,12 +1,12 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.analyzer.TimeMappingOrder;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.Release;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.SortKey;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

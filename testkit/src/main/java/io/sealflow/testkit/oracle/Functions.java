@@ -1,9 +1,9 @@
 package io.sealflow.testkit.oracle;
 
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
-import io.sealflow.protocol.time.StoredZone;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

@@ -1,12 +1,12 @@
 package io.sealflow.testkit.oracle;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.text.ValueText;
-import io.sealflow.protocol.time.StoredZone;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;

@@ -2,6 +2,7 @@ package io.sealflow.testkit.oracle;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.StreamAnalysis;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.Pipeline;
@@ -10,7 +11,6 @@ import io.sealflow.model.SlidingWindow;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
-import io.sealflow.protocol.time.TimeMapping;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

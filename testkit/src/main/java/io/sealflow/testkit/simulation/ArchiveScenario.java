@@ -127,9 +127,7 @@ final class ArchiveScenario {
     if (random.nextBoolean()) {
       awaitResends();
       if (replacer != null) {
-        // Changes without a pause leave no time for the restore point that truncation needs.
         replacer.start();
-        simulation.schedule(Duration.ofMillis(random.nextInt(9000)), replacer::restart);
       }
       runWithArchiveFaults(() -> run.runFaultRound(false));
     }

@@ -320,7 +320,7 @@ final class ClusterSimulation {
         () -> "waited " + PROGRESS_TIMEOUT.toSeconds() + " s for " + subject);
   }
 
-  boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
+  private boolean tryWaitUntil(BooleanSupplier condition, Duration timeout) {
     for (long count = timeout.dividedBy(CHECK_PERIOD); count > 0; count--) {
       if (condition.getAsBoolean()) {
         return true;

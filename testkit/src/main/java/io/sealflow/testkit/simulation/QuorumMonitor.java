@@ -1,11 +1,15 @@
 package io.sealflow.testkit.simulation;
 
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.protocol.control.ForwardingMessages.ForwardMessage;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.LogMessages.FetchedEntries;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.wire.Message;
+import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.simulator.Simulation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,8 +18,9 @@ import java.util.Set;
 
 /**
  * Checks on the wire that a writer commits an entry only after two of its segment's replicas have
- * acknowledged it. What it commits during a roll needs two replicas of the new segment as well. The
- * sinks would show a violation only if the single copy were then destroyed.
+ * acknowledged it. What it commits during a roll needs two replicas of the new segment as well, and
+ * so does the end that a recovery records. The sinks would show a violation only if the single copy
+ * were then destroyed.
  */
 final class QuorumMonitor {
   private static final int QUORUM = 2;
@@ -27,6 +32,9 @@ final class QuorumMonitor {
 
   /** By segment, the committed offset in the first append to it. */
   private final Map<LogMessages.SegmentId, Long> inheritedOffsets = new HashMap<>();
+
+  /** By log and node, the highest offset up to which a message has shown a copy. */
+  private final Map<LogId, Map<Integer, Long>> confirmedOffsets = new HashMap<>();
 
   private final Set<Long> writerIds = new HashSet<>();
   private final Set<Long> lostWriterIds = new HashSet<>();
@@ -41,14 +49,17 @@ final class QuorumMonitor {
     segments.clear();
     durableOffsets.clear();
     inheritedOffsets.clear();
+    confirmedOffsets.clear();
   }
 
   void observeMetadata(MetadataChange change) {
     for (WrittenLogRecord record : change.getUpdated(WrittenLogRecord.class)) {
       writerIds.add(record.log().writerId());
       for (WrittenLog.Segment segment : record.log().segments()) {
+        LogMessages.SegmentId id = new LogMessages.SegmentId(record.log().id(), segment.number());
+        checkNewEnd(id, segment);
         segments.merge(
-            new LogMessages.SegmentId(record.log().id(), segment.number()),
+            id,
             segment,
             (known, later) ->
                 known.hasEnd() || !later.hasEnd()
@@ -66,6 +77,17 @@ final class QuorumMonitor {
   void observeMessage(int senderAddress, Message message) {
     if (message instanceof LogMessages.Appends appends) {
       appends.appends().forEach(this::checkAppend);
+    } else if (message instanceof ForwardMessage forwarded) {
+      // A node that cannot reach the leader sends its tail reports through another node.
+      observeMessage(senderAddress, MessageCodec.decode(new WireReader(forwarded.message())));
+    } else if (message instanceof LogMessages.TailReport report) {
+      confirmOffset(report.log(), senderAddress, report.tailOffset());
+    } else if (message instanceof FetchedEntries fetched && !fetched.entries().isEmpty()) {
+      // A restricted writer's log may end at entries that only this comparison has confirmed.
+      confirmOffset(
+          fetched.request().log(),
+          senderAddress,
+          fetched.request().fromOffset() + fetched.entries().size());
     } else if (message instanceof LogMessages.Acknowledgements batch) {
       long incarnation = simulation.getNode(senderAddress).getContext().incarnation();
       WrittenLog.Replica replica = new WrittenLog.Replica(senderAddress, incarnation);
@@ -75,8 +97,29 @@ final class QuorumMonitor {
                 new LogMessages.SegmentId(acknowledgement.log(), acknowledgement.segmentNumber()),
                 _ -> new HashMap<>())
             .merge(replica, acknowledgement.durableOffset(), Math::max);
+        confirmOffset(acknowledgement.log(), senderAddress, acknowledgement.durableOffset());
       }
     }
+  }
+
+  private void confirmOffset(LogId log, int nodeId, long offset) {
+    confirmedOffsets.computeIfAbsent(log, _ -> new HashMap<>()).merge(nodeId, offset, Math::max);
+  }
+
+  private void checkNewEnd(LogMessages.SegmentId id, WrittenLog.Segment segment) {
+    WrittenLog.Segment known = segments.get(id);
+    if (known == null
+        || known.hasEnd()
+        || !segment.hasEnd()
+        || segment.endOffset() <= segment.startOffset()) {
+      return;
+    }
+    Map<Integer, Long> offsets = confirmedOffsets.getOrDefault(id.log(), Map.of());
+    Promise.SAVED_ONCE.require(
+        offsets.values().stream().filter(offset -> offset >= segment.endOffset()).count() >= QUORUM,
+        () ->
+            "%s ends at offset %d without two copies; confirmed are %s"
+                .formatted(id, segment.endOffset(), offsets));
   }
 
   private void checkAppend(LogMessages.Append append) {

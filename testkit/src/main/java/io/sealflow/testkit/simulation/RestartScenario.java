@@ -11,8 +11,6 @@ final class RestartScenario {
   /** A real process ends after this, also if it is paused. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
-
   private final Simulation simulation;
   private final RandomGenerator random;
   private final ClusterSimulation run;
@@ -27,8 +25,7 @@ final class RestartScenario {
   Map<Fault, Long> runScenario() {
     run.startPipeline();
     for (SimulatedNode node : simulation.getNodes()) {
-      // A seed may overload a stage for good, and its workers are then rightly catching up.
-      var _ = run.tryWaitUntil(this::areAllLive, CATCH_UP_TIMEOUT);
+      waitUntilAllLive();
       Runnable restart = stopGracefully(node);
       run.waitUntil("the end of " + node, () -> !node.isRunning());
       simulation.runFor(Duration.ofMillis(random.nextInt(500)));
@@ -45,7 +42,7 @@ final class RestartScenario {
     run.getFaults().healFaults();
     run.finishInputs();
     run.checkOutputs();
-    run.waitUntil("the state 'live' of all nodes", this::areAllLive);
+    waitUntilAllLive();
     return run.getFaults().getCounts();
   }
 
@@ -73,8 +70,10 @@ final class RestartScenario {
     return run.getCluster().beginOutage(node);
   }
 
-  private boolean areAllLive() {
-    return simulation.getNodes().stream().allMatch(RestartScenario::isLive);
+  private void waitUntilAllLive() {
+    run.waitUntil(
+        "the state 'live' of all nodes",
+        () -> simulation.getNodes().stream().allMatch(RestartScenario::isLive));
   }
 
   private static boolean isLive(SimulatedNode node) {

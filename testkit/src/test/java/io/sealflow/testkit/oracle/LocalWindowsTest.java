@@ -2,9 +2,9 @@ package io.sealflow.testkit.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.columnar.time.StoredZone;
+import io.sealflow.columnar.time.ZonedWindows;
 import io.sealflow.model.Durations;
-import io.sealflow.protocol.time.StoredZone;
-import io.sealflow.protocol.time.ZonedWindows;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;

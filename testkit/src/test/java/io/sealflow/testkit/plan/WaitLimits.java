@@ -2,12 +2,12 @@ package io.sealflow.testkit.plan;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
+import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.Component;
 import io.sealflow.model.ComponentPath;
 import io.sealflow.model.JoinInterval;
 import io.sealflow.model.Release;
 import io.sealflow.model.Signature;
-import io.sealflow.protocol.time.TimeMapping;
 import io.sealflow.testkit.oracle.SealedTimes;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.client.SinkTable;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.LookupMessages.Lookup;

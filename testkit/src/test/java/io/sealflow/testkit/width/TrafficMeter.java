@@ -1,6 +1,6 @@
 package io.sealflow.testkit.width;
 
-import io.sealflow.protocol.bytes.WireWriter;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.simulator.SimulatedNetwork;

@@ -5,7 +5,6 @@ import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
@@ -76,7 +75,6 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   private int writerNode = NO_NODE;
   private @Nullable Frontier requiredFrontier;
   private long producedStep;
-  private long unmatchedRowLimit = Long.MAX_VALUE;
   private boolean isStopped;
   private long lastSettledCount;
   private int stalledTickCount;
@@ -287,7 +285,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   @Override
   public boolean awaitsDiskSpace() {
     return stalledTickCount == STALL_TICKS
-        && ((isSearchExhausted && unmatchedRowLimit == Long.MAX_VALUE)
+        && ((isSearchExhausted && memory.getUnmatchedRowLimit() == Long.MAX_VALUE)
             || (requiredFrontier != null && !memory.canAcceptOutput())
             || (subscription != null && !memory.canAcceptLogRows()));
   }
@@ -377,8 +375,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
 
   @Override
   public void setUnmatchedRowLimit(long rowCount) {
-    unmatchedRowLimit = rowCount;
-    isSearchExhausted &= memory.isSearchAtLimit(unmatchedRowLimit);
+    memory.setUnmatchedRowLimit(rowCount);
+    isSearchExhausted &= memory.isSearchAtLimit();
     if (subscription != null) {
       advanceLog();
     }
@@ -395,7 +393,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private boolean isAtLogRowLimit() {
-    return writer == null && difference.isAtLogRowLimit(unmatchedRowLimit);
+    return writer == null && difference.isAtLogRowLimit(memory.getUnmatchedRowLimit());
   }
 
   @Override
@@ -445,6 +443,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   void onRowQuery(int nodeId, RowQuery query) {
     if (query.isFromWriter() && !isStopped) {
       writerNode = nodeId;
+      memory.onWriterStall();
+      advanceLog();
     }
     if (!query.isFromWriter() && isWriterWithCredit() && gate.isHeadHeld()) {
       context.sendMessage(nodeId, new WriterBehind(log, query.queryId()));
@@ -480,7 +480,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   /** A peer's row may be among the spilled ones, if it has read its input in another order. */
   private void extendSearch(boolean isLimited) {
     while (!isAtLogRowLimit() && memory.hasUnsearchedOutput()) {
-      if (isLimited && memory.isSearchAtLimit(unmatchedRowLimit)) {
+      if (isLimited && memory.isSearchAtLimit()) {
         isSearchExhausted = stalledTickCount == STALL_TICKS;
         return;
       }
@@ -582,10 +582,7 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   private Feeds.Subscription subscribe() {
-    long[] offsets = ShardContext.createOffsets(log.index(), difference.getOffset());
-    return context
-        .feeds()
-        .subscribe(log.group(), log.index(), new FeedView.Entries(), offsets, this::onLogChunk);
+    return context.subscribeToLog(log, difference.getOffset(), this::onLogChunk);
   }
 
   private void unsubscribe() {

@@ -2,7 +2,6 @@ package io.sealflow.worker.arrival;
 
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.feed.FeedChunk;
-import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.worker.arrival.ArrivalMessages.Digest;
@@ -28,11 +27,7 @@ final class LogHashScan {
   /** Has no effect while a scan runs. */
   void startAt(long offset) {
     if (subscription == null) {
-      long[] offsets = ShardContext.createOffsets(log.index(), offset);
-      subscription =
-          context
-              .feeds()
-              .subscribe(log.group(), log.index(), new FeedView.Entries(), offsets, this::addChunk);
+      subscription = context.subscribeToLog(log, offset, this::addChunk);
     }
   }
 

@@ -18,6 +18,12 @@ final class OutputMemory {
   /** The budget usage beyond which the output of one engine call spills into the disk reserve. */
   private static final double MAX_BUDGET_USAGE = 1.25;
 
+  /**
+   * The output of a few chunks. Replicas can differ by that much before the standbys follow the
+   * writer, however small the share of their output is.
+   */
+  private static final long REORDERED_ROW_COUNT = 1 << 17;
+
   private final OutputDifference difference;
   private final SpilledOutput spilled;
   private final long maxPendingRows;
@@ -27,6 +33,11 @@ final class OutputMemory {
    * The pending rows up to which spilled output is loaded without credit, to confirm the writer's.
    */
   private long searchRowCount;
+
+  private long unmatchedRowLimit = Long.MAX_VALUE;
+
+  /** Whether the writer has stalled since this replica last had credit and was within its limit. */
+  private boolean isAwaitedByWriter;
 
   /** {@code budgetUsage} returns the {@link #getUsedBytes} of the node divided by its budget. */
   OutputMemory(
@@ -91,17 +102,41 @@ final class OutputMemory {
     return !spilled.isEmpty() && !isPendingBelow(searchRowCount);
   }
 
-  boolean isSearchAtLimit(long unmatchedRowLimit) {
-    return searchRowCount >= unmatchedRowLimit
+  void setUnmatchedRowLimit(long rowCount) {
+    unmatchedRowLimit = rowCount;
+  }
+
+  /**
+   * A copy of a checkpoint takes seconds, so a standby that delays the output may hold more, until
+   * its search has shown that it needs the copy anyway.
+   */
+  long getUnmatchedRowLimit() {
+    return isAwaitedByWriter
+            && Math.max(unmatchedRowLimit, searchRowCount) < REORDERED_ROW_COUNT
+            && hasBudget()
+        ? REORDERED_ROW_COUNT
+        : unmatchedRowLimit;
+  }
+
+  void onWriterStall() {
+    isAwaitedByWriter = true;
+  }
+
+  boolean isSearchAtLimit() {
+    return searchRowCount >= getUnmatchedRowLimit()
         || (searchRowCount >= difference.getUnmatchedLogRows().getMaxHeapSize() && !hasBudget());
   }
 
+  /** Each extension waits for a query, so the search doubles up to the rows of a few chunks. */
   void extendSearch() {
-    searchRowCount += maxPendingRows;
+    long maxDoubledCount = Math.min(REORDERED_ROW_COUNT, getUnmatchedRowLimit());
+    searchRowCount =
+        Math.max(searchRowCount + maxPendingRows, Math.min(2 * searchRowCount, maxDoubledCount));
   }
 
   void resetSearch() {
     searchRowCount = 0;
+    isAwaitedByWriter &= difference.getUnmatchedLogRowCount() >= unmatchedRowLimit;
   }
 
   private boolean hasBudget() {

@@ -2,6 +2,7 @@ package io.sealflow.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveException;
 import io.sealflow.protocol.archive.ArchiveKeys;
@@ -9,7 +10,6 @@ import io.sealflow.protocol.archive.ArchivedCheckpoint;
 import io.sealflow.protocol.archive.Blob;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.UploadContext;
-import io.sealflow.protocol.bytes.WireWriter;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;

@@ -94,6 +94,11 @@ final class SpillDirectory implements Disk {
     return directory.getFreeBytes();
   }
 
+  @Override
+  public long measureUsedBytes() {
+    return directory.measureUsedBytes();
+  }
+
   private final class RecordingFile implements DiskFile {
     private final String name;
     private final DiskFile file;

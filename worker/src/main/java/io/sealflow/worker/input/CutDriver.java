@@ -73,7 +73,10 @@ public final class CutDriver implements InputDriver {
               position.group(), _ -> new Origin(new InputTracker(position), new ArrayList<>()));
       buffers.add(
           new OrderBuffer(
-              feed, FeedInput.openRows(context, feed, position, windowBytes), bufferBytes));
+              feed,
+              FeedInput.openRows(context, feed, position, windowBytes),
+              context.inputBuffer(),
+              bufferBytes));
       origin.buffers.add(buffers.getLast());
       origin.buffers.sort(Comparator.comparingInt(OrderBuffer::getFeed));
       originsByFeed.add(origin);
@@ -148,7 +151,7 @@ public final class CutDriver implements InputDriver {
   @Override
   public void close() {
     cutReader.close();
-    buffers.forEach(buffer -> buffer.getInput().close());
+    buffers.forEach(OrderBuffer::close);
   }
 
   /** Requests the ranges of the next cuts, and reads beyond them only if no later cut is known. */

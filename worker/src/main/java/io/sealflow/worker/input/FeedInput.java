@@ -56,6 +56,7 @@ public final class FeedInput {
                     new FeedView.Rows(feed, keys.shard(), keys.shardCount()),
                     offsets,
                     windowBytes,
+                    context.inputBuffer(),
                     context.listener()::onReady));
   }
 

@@ -7,8 +7,8 @@ import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a shard in mode INHERITED_ORDER: one upstream log in order, with steps at its markers. */
@@ -19,7 +19,7 @@ public final class InheritedOrderDriver implements InputDriver {
   private final int feed;
   private final InputTracker tracker;
   private final FeedInput chunks;
-  private final Queue<ChunkEntry> entries = new ArrayDeque<>();
+  private final Deque<ChunkEntry> entries = new ArrayDeque<>();
 
   /** Whether the engine has the rows of the first entry, but has not emitted all their output. */
   private boolean isFlushing;
@@ -39,7 +39,7 @@ public final class InheritedOrderDriver implements InputDriver {
   public boolean processInput(@Nullable Frontier limit) {
     FeedChunk chunk = entries.isEmpty() ? chunks.pollChunk() : null;
     if (chunk != null) {
-      entries.addAll(ChunkEntry.splitChunk(chunk));
+      entries.addAll(ChunkEntry.splitChunk(chunk, context.inputBuffer()));
     }
     ChunkEntry entry = entries.peek();
     if (entry == null) {
@@ -51,9 +51,12 @@ public final class InheritedOrderDriver implements InputDriver {
       return steps.beginNextStep();
     }
     if (entry.rows() != null) {
-      if (!isFlushing) {
-        engine.acceptRows(feed, entry.rows());
-      }
+      entries.remove();
+      entries.addFirst(new ChunkEntry(entry.range(), null, 0));
+      engine.acceptRows(feed, entry.rows().take());
+      isFlushing = true;
+    }
+    if (isFlushing) {
       isFlushing = !engine.continueFlush();
       if (isFlushing) {
         return true;
@@ -86,5 +89,7 @@ public final class InheritedOrderDriver implements InputDriver {
   @Override
   public void close() {
     chunks.close();
+    entries.forEach(ChunkEntry::discardRows);
+    entries.clear();
   }
 }

@@ -35,6 +35,9 @@ public interface InputDriver {
    */
   default void followWriter(@Nullable Frontier frontier) {}
 
+  /** Requests the input below {@code frontier}, even if the followed writer has not read it. */
+  default void requestInput(Frontier frontier) {}
+
   /** In mode ARRIVAL, takes no rows before {@link #setOrder}, unless a limit is set. */
   default void awaitOrder() {}
 
@@ -48,6 +51,11 @@ public interface InputDriver {
 
   /** Returns whether input stays in its logs until a step closes some of the open windows. */
   default boolean isOutOfStateMemory() {
+    return false;
+  }
+
+  /** Returns whether input stays in its logs, and would cause no output before the next step. */
+  default boolean isDeferringInput() {
     return false;
   }
 

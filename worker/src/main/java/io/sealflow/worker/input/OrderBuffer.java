@@ -1,7 +1,10 @@
 package io.sealflow.worker.input;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class OrderBuffer {
   private final int feed;
   private final FeedInput input;
+  private final InputBuffer buffer;
   private final long limitBytes;
   private final List<Queue<ChunkEntry>> entriesByLog = new ArrayList<>();
   private long sizeBytes;
 
-  OrderBuffer(int feed, FeedInput input, long limitBytes) {
+  OrderBuffer(int feed, FeedInput input, InputBuffer buffer, long limitBytes) {
+    this.buffer = buffer;
     this.feed = feed;
     this.input = input;
     this.limitBytes = limitBytes;
@@ -60,11 +65,17 @@ final class OrderBuffer {
     }
     entries.remove();
     sizeBytes -= entry.sizeBytes();
-    return entry.rows();
+    return requireNonNull(entry.rows()).take();
+  }
+
+  void close() {
+    input.close();
+    entriesByLog.forEach(entries -> entries.forEach(ChunkEntry::discardRows));
+    entriesByLog.clear();
   }
 
   private void addChunk(FeedChunk chunk) {
-    for (ChunkEntry entry : ChunkEntry.splitChunk(chunk)) {
+    for (ChunkEntry entry : ChunkEntry.splitChunk(chunk, buffer)) {
       if (entry.rows() != null) {
         getEntries(entry.range().logIndex()).add(entry);
         sizeBytes += entry.sizeBytes();

@@ -15,6 +15,7 @@ public final class StepRunner {
   private @Nullable SealStep nextStep;
   private long appliedStep;
   private boolean isRunning;
+  private long sliceCount;
 
   public StepRunner(
       ShardContext context, StageEngine engine, long appliedStep, LongConsumer onStepFinished) {
@@ -34,7 +35,12 @@ public final class StepRunner {
     return isRunning;
   }
 
+  public long getSliceCount() {
+    return sliceCount;
+  }
+
   public void continueStep() {
+    sliceCount++;
     if (engine.continueStep()) {
       isRunning = false;
       histograms.finishStep();

@@ -104,6 +104,7 @@ public final class TableDriver implements InputDriver {
                           new FeedView.Entries(),
                           offsets,
                           windowBytes,
+                          context.inputBuffer(),
                           context.listener()::onReady)));
     }
   }
@@ -115,7 +116,12 @@ public final class TableDriver implements InputDriver {
     }
     table.answerLoadedLookups();
     boolean hasWorked = receiveChunks();
-    hasWorked |= applyNextEntry();
+    // The rest of a chunk that exceeds the window would wait in the heap while other shards run.
+    boolean hasApplied;
+    do {
+      hasApplied = applyNextEntry();
+      hasWorked |= hasApplied;
+    } while (hasApplied && queuedBytes > windowBytes && findReadyStep(limit) == null);
     // Lookups must not see the markers of a step without the step.
     boolean isMetadataNew = false;
     for (SealStep step; (step = findReadyStep(limit)) != null; ) {

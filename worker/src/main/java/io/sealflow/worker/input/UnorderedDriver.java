@@ -129,9 +129,6 @@ public final class UnorderedDriver implements InputDriver {
 
     updateMemoryState(limit != null);
     requestSteps();
-    if (limit != null && isFollowing) {
-      followWriter(limit);
-    }
     if (beginReadyStep(limit)) {
       return true;
     }
@@ -242,8 +239,23 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   @Override
+  public void requestInput(Frontier frontier) {
+    if (isFollowing) {
+      followWriter(frontier);
+    }
+  }
+
+  @Override
   public boolean isOutOfStateMemory() {
     return isOutOfStateMemory && steps.getNextStep() == null;
+  }
+
+  @Override
+  public boolean isDeferringInput() {
+    return isSealed
+        && isAtBoundary()
+        && steps.getNextStep() == null
+        && !inputs.stream().allMatch(this::hasSpaceWithoutStep);
   }
 
   private boolean isHeapFull() {
@@ -305,6 +317,9 @@ public final class UnorderedDriver implements InputDriver {
   @Override
   public void close() {
     inputs.forEach(input -> input.chunks.close());
+    if (openChunk != null) {
+      openChunk.rows.discardRows();
+    }
   }
 
   /**
@@ -430,7 +445,8 @@ public final class UnorderedDriver implements InputDriver {
     if (rows != null && openChunk != null) {
       openChunk.rows.appendRows(rows);
     } else if (rows != null && hasUnboundedFanOut) {
-      openChunk = new OpenChunk(new SlicedRows(input.feed, rows), getFrontier());
+      openChunk =
+          new OpenChunk(new SlicedRows(input.feed, rows, context.inputBuffer()), getFrontier());
       continueChunk(openChunk);
     } else if (rows != null) {
       engine.acceptRows(input.feed, rows);

@@ -75,6 +75,7 @@ final class TableBuild {
                   new FeedView.Entries(),
                   ShardContext.createOffsets(range.log.index(), nextOffset),
                   WINDOW_BYTES,
+                  context.inputBuffer(),
                   context.listener()::onReady);
     }
     for (FeedChunk chunk; entries.isEmpty() && (chunk = reader.pollChunk()) != null; ) {

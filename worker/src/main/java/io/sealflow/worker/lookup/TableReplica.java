@@ -2,7 +2,7 @@ package io.sealflow.worker.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sealflow.protocol.bytes.WireFormatException;
+import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.ForwardingEngine;
 import io.sealflow.protocol.engine.StageEngine;

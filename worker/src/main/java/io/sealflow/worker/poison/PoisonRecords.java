@@ -14,6 +14,7 @@ import io.sealflow.worker.arrival.ArrivalMessages;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.time.Duration;
@@ -63,6 +64,12 @@ public final class PoisonRecords {
   private @Nullable Stop stop;
   private @Nullable Frontier switchPoint;
 
+  /**
+   * Whether the votes for the logs of the component at {@link #stop} are recovered. In a fused
+   * shard, a stopped run may never reach the ends of the other components' logs.
+   */
+  private boolean hasKnownVotesAtStop;
+
   public PoisonRecords(
       ShardContext context, CheckpointStore store, Duration timeout, LogWriter.Factory writers) {
     this.context = context;
@@ -91,6 +98,7 @@ public final class PoisonRecords {
   public void onVotesLost() {
     if (recovery != null) {
       recovery.restart();
+      hasKnownVotesAtStop = false;
     }
   }
 
@@ -174,6 +182,7 @@ public final class PoisonRecords {
     probe = null;
     filter = null;
     stop = null;
+    hasKnownVotesAtStop = false;
   }
 
   public void close() {
@@ -193,6 +202,10 @@ public final class PoisonRecords {
       context.getPeerNodes().forEach(nodeId -> context.sendMessage(nodeId, request));
     }
     updateRecovery(run);
+    if (stop != null && recovery != null && !hasKnownVotesAtStop) {
+      hasKnownVotesAtStop =
+          recovery.hasComputedPeerEntries(getOutputs(run, stop.failure.record().component()));
+    }
   }
 
   private void updateRecovery(ReplicaRun run) {
@@ -262,10 +275,15 @@ public final class PoisonRecords {
 
   /** Components that have run without {@code component} have later entries, which do not count. */
   private boolean isRecomputing(ReplicaRun run, String component) {
+    return getOutputs(run, component).stream().anyMatch(OutputLog::isRecomputing);
+  }
+
+  private List<OutputLog> getOutputs(ReplicaRun run, String component) {
     return IntStream.range(0, run.getOutputs().size())
         .filter(
             index -> outputComponents.isEmpty() || outputComponents.get(index).equals(component))
-        .anyMatch(index -> run.getOutputs().get(index).isRecomputing());
+        .mapToObj(run.getOutputs()::get)
+        .toList();
   }
 
   /** Returns whether the replica has reached its stop. Otherwise another run must follow. */
@@ -444,7 +462,7 @@ public final class PoisonRecords {
   public @Nullable PoisonStop getStop() {
     if (stop != null) {
       boolean isKnown =
-          stop.skipMode == SkipMode.FORBIDDEN || recovery == null || recovery.isRecovered();
+          stop.skipMode == SkipMode.FORBIDDEN || hasKnownVotes() || hasKnownVotesAtStop;
       return new PoisonStop(
           stop.failure.record(),
           decisions.size(),

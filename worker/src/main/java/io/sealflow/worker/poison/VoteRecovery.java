@@ -7,7 +7,9 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.computed.VoteHistory;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -104,12 +106,18 @@ public final class VoteRecovery {
     boolean isRecovered =
         wasStopped
             || (includesStartInput != null && includesStartInput.test(run.getCompletedFrontier()))
-            || run.getOutputs().stream()
-                .allMatch(log -> log.getPosition().offset() >= log.getPeerStoredOffset());
+            || hasComputedPeerEntries(run.getOutputs());
     if (isRecovered) {
       close();
       setHistory(VoteHistory.COMPLETE);
     }
+  }
+
+  /** Checks the second condition for {@code outputs}, for each of which it holds separately. */
+  boolean hasComputedPeerEntries(List<OutputLog> outputs) {
+    return findRegistration() != null
+        && outputs.stream()
+            .allMatch(log -> log.getPosition().offset() >= log.getPeerStoredOffset());
   }
 
   /** In a fused shard, the previous start has gone on voting for the other components. */

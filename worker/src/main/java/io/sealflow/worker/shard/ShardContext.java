@@ -4,6 +4,8 @@ import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.control.ShardStatus.GroupOffsets;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.env.NodeContext;
+import io.sealflow.protocol.feed.FeedChunk;
+import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,6 +36,7 @@ public record ShardContext(
     NodeContext node,
     ClusterMetadata metadata,
     Feeds feeds,
+    InputBuffer inputBuffer,
     Topology topology,
     ShardId id,
     Listener listener) {
@@ -67,7 +71,14 @@ public record ShardContext(
   }
 
   public ShardContext withListener(Listener newListener) {
-    return new ShardContext(node, metadata, feeds, topology, id, newListener);
+    return new ShardContext(node, metadata, feeds, inputBuffer, topology, id, newListener);
+  }
+
+  /** Starts to pass the entries of {@code log} from {@code offset} on to {@code receiver}. */
+  public Feeds.Subscription subscribeToLog(LogId log, long offset, Consumer<FeedChunk> receiver) {
+    long[] offsets = createOffsets(log.index(), offset);
+    return feeds.subscribe(
+        log.group(), log.index(), new FeedView.Entries(), offsets, inputBuffer, receiver);
   }
 
   public Stage getStage() {

@@ -38,7 +38,13 @@ class ConfirmationSenderTest {
         node -> node.network().setHandler(Confirmation.class, (_, each) -> messages.add(each)));
     ShardContext context =
         new ShardContext(
-            standby.getContext(), null, null, null, new ShardId(0, 0), ShardContext.Listener.NONE);
+            standby.getContext(),
+            null,
+            null,
+            null,
+            null,
+            new ShardId(0, 0),
+            ShardContext.Listener.NONE);
     UnmatchedLogRows loggedRows =
         new UnmatchedLogRows(standby.getContext().disk(), 0, maxHeapSize, () -> true);
     long[] logged = new Random(1).longs(loggedCount).toArray();

@@ -84,6 +84,30 @@ class ShardSchedulerTest {
     }
   }
 
+  @Test
+  void slicesAreShortForASecondAfterAPromptStageHasAppliedAStep() {
+    startBusyTask();
+    ShardScheduler.Task prompt = scheduler.createTask(() -> false);
+    prompt.setWeight(ShardScheduler.PROMPT_WEIGHT);
+    prompt.schedule();
+    assertThat(runSlice()).isEqualTo(5_000_000);
+
+    prompt.setRunningStep(1);
+    prompt.schedule();
+    assertThat(runSlice()).isEqualTo(2_000_000);
+    runUntil(900_000_000);
+    assertThat(runSlice()).isEqualTo(2_000_000);
+    runUntil(1_100_000_000);
+    assertThat(runSlice()).isEqualTo(5_000_000);
+  }
+
+  /** Returns the duration of the slice, whose last quantum ends after its limit. */
+  private long runSlice() {
+    long startNanos = loop.nowNanos;
+    loop.tasks.remove().run();
+    return loop.nowNanos - startNanos;
+  }
+
   private void startStep(int shard, long step, int quantumCount, long[] endNanos) {
     remainingQuanta[shard] = quantumCount;
     if (steppingTasks.size() == shard) {

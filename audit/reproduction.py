@@ -1,0 +1,54 @@
+"""Runs the reproduction of an open bug, from system-tests/known-bugs, on a local cluster of its own."""
+
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import traceback
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+from cluster import Cluster, Layout
+from directed import Deployment
+from product import AUDIT_DIRECTORY, Product
+
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+CURRENT_PRODUCT = Product(AUDIT_DIRECTORY.parent)
+
+
+def build_release(commit: str) -> Product:
+    """Builds commit in a cached temporary directory. SEALFLOW_RELEASE_DIRECTORY may name a checkout of it."""
+    directory = Path(os.environ.get("SEALFLOW_RELEASE_DIRECTORY", f"{tempfile.gettempdir()}/sealflow-release-{commit}"))
+    release = Product(directory)
+    with open(f"{tempfile.gettempdir()}/sealflow-release-{commit}.lock", "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not release.launcher.exists():
+            directory.mkdir(exist_ok=True)
+            archive = subprocess.check_output(["git", "archive", commit], cwd=AUDIT_DIRECTORY.parent)
+            subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
+        release.run_command("--version")
+    return release
+
+
+def run_reproduction(check: Callable[[Deployment], bool], layout: Layout, release_commit: str | None = None) -> None:
+    """Exits with 0 if check returns True, with 1 if it returns False, and with 2 if it raises.
+
+    The nodes start with the release at release_commit, by default with the current code.
+    """
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        product = build_release(release_commit) if release_commit else CURRENT_PRODUCT
+        with tempfile.TemporaryDirectory() as directory, ExitStack() as resources:
+            cluster = Cluster(product, Path(directory, "cluster"), layout)
+            resources.callback(cluster.kill_nodes, cluster.nodes)
+            cluster.start_nodes(cluster.nodes)
+            cluster.wait_until_recovered()
+            is_passed = check(Deployment(product, cluster, Path(directory), 0, resources))
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)
+    print("PASS" if is_passed else "FAIL")
+    sys.exit(0 if is_passed else 1)

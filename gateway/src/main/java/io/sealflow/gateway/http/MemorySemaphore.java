@@ -1,0 +1,86 @@
+package io.sealflow.gateway.http;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** A share of the heap, for which large requests wait in the order of their arrival. */
+final class MemorySemaphore {
+  private static final int UNIT_BYTES = 1 << 10;
+
+  private final int unitCount;
+  private final long exemptBytes;
+  private final Semaphore units;
+  private final Queue<Long> waitStartNanos = new ConcurrentLinkedQueue<>();
+
+  /** Requests of up to {@code exemptBytes} never wait, so that large ones cannot block seals. */
+  MemorySemaphore(long capacityBytes, long exemptBytes) {
+    this.exemptBytes = exemptBytes;
+    unitCount = Math.clamp(capacityBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
+    units = new Semaphore(unitCount, true);
+  }
+
+  long getCapacityBytes() {
+    return (long) unitCount * UNIT_BYTES;
+  }
+
+  boolean hasWaitingRequests() {
+    return units.hasQueuedThreads();
+  }
+
+  /** Waits for {@code byteCount} bytes, or for the whole pool if that is smaller. */
+  Reservation reserveBytes(long byteCount) {
+    int count = countUnits(byteCount);
+    if (count > 0) {
+      Long startNanos = System.nanoTime();
+      waitStartNanos.add(startNanos);
+      units.acquireUninterruptibly(count);
+      waitStartNanos.remove(startNanos);
+    }
+    return new Reservation(count);
+  }
+
+  /** As {@link #reserveBytes}, but returns null instead of waiting. */
+  @Nullable Reservation tryReserveBytes(long byteCount) {
+    int count = countUnits(byteCount);
+    return units.tryAcquire(count) ? new Reservation(count) : null;
+  }
+
+  boolean isExempt(long byteCount) {
+    return byteCount <= exemptBytes;
+  }
+
+  private int countUnits(long byteCount) {
+    return isExempt(byteCount) ? 0 : Math.clamp(byteCount / UNIT_BYTES, 1, unitCount);
+  }
+
+  /** Bytes that one thread holds. */
+  final class Reservation {
+    private int count;
+
+    private Reservation(int count) {
+      this.count = count;
+    }
+
+    boolean isEmpty() {
+      return count == 0;
+    }
+
+    /** Returns whether this holds memory for which a request has waited for {@code timeout}. */
+    boolean delaysOthers(Duration timeout) {
+      Long oldestNanos = waitStartNanos.peek();
+      return count > 0
+          && oldestNanos != null
+          && System.nanoTime() - oldestNanos > timeout.toNanos();
+    }
+
+    /** Releases what exceeds {@code byteCount}. */
+    void shrinkTo(long byteCount) {
+      int remainingCount = Math.min(count, countUnits(byteCount));
+      units.release(count - remainingCount);
+      count = remainingCount;
+    }
+  }
+}
