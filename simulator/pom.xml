@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sealflow</groupId>
     <artifactId>sealflow-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>sealflow-simulator</artifactId>
   <description>Deterministic clock, network and disk with fault injection.</description>

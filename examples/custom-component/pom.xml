@@ -19,13 +19,13 @@
     <dependency>
       <groupId>io.sealflow</groupId>
       <artifactId>sealflow-api</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>io.sealflow</groupId>
       <artifactId>sealflow-operators</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -7,7 +7,7 @@ package io.sealflow.protocol.wire;
  * @param version also that of the Maven artifacts and of the Python package
  */
 public record SoftwareRelease(String version, int minLevel, int maxLevel) {
-  public static final SoftwareRelease CURRENT = new SoftwareRelease("0.4.0", 4, 4);
+  public static final SoftwareRelease CURRENT = new SoftwareRelease("0.5.0", 4, 5);
 
   /** Names the releases that had no feature levels. */
   public static final String EARLY_VERSIONS = "0.3.0 or earlier";
