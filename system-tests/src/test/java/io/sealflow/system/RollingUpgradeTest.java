@@ -149,6 +149,8 @@ class RollingUpgradeTest {
     waitUntilJoined();
     // Until these members resend or are removed, the restored cluster is not healthy.
     requireCommand(next, "producers remove events old next");
+    // An open window without a producer would become a problem of the status after 30 s.
+    requireCommand(next, "seal events --before 1970-01-01T00:00:02Z");
     waitUntilLive();
 
     for (String name : NODES) {

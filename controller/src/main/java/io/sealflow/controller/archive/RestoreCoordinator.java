@@ -13,6 +13,7 @@ import io.sealflow.protocol.archive.ArchiveOwner;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.UploadId;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.MetadataRecord;
@@ -95,13 +96,14 @@ public final class RestoreCoordinator {
 
   /**
    * The id precedes the fence, so that a deposed leader cannot fence its successor. The feature
-   * level stays at its minimum until the restore point supplies it.
+   * level stays as low as possible until the restore point supplies it.
    */
   private CompletableFuture<Void> beginRestore() {
     return metadata.getClusterId() != 0
         ? CompletableFuture.completedFuture(null)
         : commitRecords(
-            new ClusterIdentity(context.getLoop().getRandom().nextLong() | 1, 0),
+            new ClusterIdentity(
+                context.getLoop().getRandom().nextLong() | 1, ArchiveRestore.MIN_FEATURE_LEVEL),
             PendingDownloads.UNSELECTED);
   }
 

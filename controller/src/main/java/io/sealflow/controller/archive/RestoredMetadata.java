@@ -97,11 +97,11 @@ final class RestoredMetadata {
             generation,
             point.getKey(),
             point.timeMillis(),
-            loop.getWallClockMillis(),
             point.position().timeline().number(),
             archived.getVersions().getActive().number(),
             getOutputEnds(),
-            warnings));
+            warnings,
+            loop.getWallClockMillis()));
     var downloads =
         new PendingDownloads(
             point.getKey(),
@@ -131,7 +131,9 @@ final class RestoredMetadata {
     return switch (record) {
       case NodeRecord _, ControllerSet _, PendingDownloads _, PendingResend _, RestoredPosition _ ->
           null;
-      case ClusterIdentity identity -> new ClusterIdentity(clusterId, identity.featureLevel());
+      case ClusterIdentity identity ->
+          new ClusterIdentity(
+              clusterId, Math.max(identity.featureLevel(), ArchiveRestore.MIN_FEATURE_LEVEL));
       case WrittenLogRecord(WrittenLog log) -> new WrittenLogRecord(restoreLog(log));
       // The recovery of the log then records where the session of a running input has ended.
       case ProducerInputs inputs -> inputs.withWriterId(restoreWriterId(inputs.writerId()));
@@ -207,7 +209,7 @@ final class RestoredMetadata {
     for (int index : versions.getActive().sources()) {
       for (ProducerRecord producer : archived.getProducers(index)) {
         if (producer.isMember()) {
-          addRecord(new PendingResend(index, producer.name()));
+          addRecord(new PendingResend(index, producer.name(), loop.getWallClockMillis()));
         }
       }
     }

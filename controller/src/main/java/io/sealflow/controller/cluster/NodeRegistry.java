@@ -132,6 +132,8 @@ public final class NodeRegistry {
     if (clusterId == 0) {
       clusterId = context.getLoop().getRandom().nextLong() | 1;
       transaction.put(new ClusterIdentity(clusterId));
+    } else if (isFirstRegistrationWithLevels()) {
+      transaction.put(new ClusterIdentity(clusterId));
     }
     NodeRecord node = metadata.getNode(spec.id());
     if (node != null && node.incarnation() != request.previousIncarnation()) {
@@ -150,6 +152,14 @@ public final class NodeRegistry {
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
     return new Registration(clusterId, request.incarnation(), null);
+  }
+
+  /**
+   * Returns whether only releases without feature levels have run the cluster. No node can go back
+   * to those, so it gets the highest level, like a new cluster.
+   */
+  private boolean isFirstRegistrationWithLevels() {
+    return metadata.getNodes().stream().allMatch(node -> node.release() == null);
   }
 
   /** Returns a role that {@code spec} lacks although the node holds replicas for it, or null. */

@@ -13,6 +13,7 @@ import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RestoredPosition;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the writers of a restored cluster that their sessions and events may have been lost. */
 final class LostSessions {
@@ -44,7 +45,9 @@ final class LostSessions {
       ProducerRecord producer, WrittenLog opened, LeaderContext context, Transaction transaction) {
     ClusterMetadata metadata = context.getMetadata();
     ArchiveRestore restore = ArchiveRestore.findLatest(metadata);
-    if (restore != null && RestoredPosition.find(metadata, producer) == null) {
+    if (restore != null
+        && restore.storesPositions()
+        && RestoredPosition.find(metadata, producer) == null) {
       long elapsedMillis = context.getLoop().getWallClockMillis() - restore.restoreMillis();
       transaction.put(
           new RestoredPosition(
@@ -55,21 +58,22 @@ final class LostSessions {
     }
   }
 
-  /** Returns whether the producer of {@code log} has saved nothing since a restore. */
-  static boolean isResendDue(WrittenLog log, ClusterMetadata metadata) {
+  /** Returns null if the producer of {@code log} has no {@link RestoredPosition}. */
+  static @Nullable Boolean isAtRestoredPosition(WrittenLog log, ClusterMetadata metadata) {
     ProducerRecord producer = metadata.getProducer(log.id());
     RestoredPosition position = producer == null ? null : RestoredPosition.find(metadata, producer);
-    return position != null && position.lastSequence() == log.baseState().lastSequence();
+    return position == null ? null : position.lastSequence() == log.baseState().lastSequence();
   }
 
   /** Returns the time of the restore whose losses the producer of {@code log} may resend, or 0. */
   static long getRestoreMillis(WrittenLog log, ClusterMetadata metadata) {
+    PendingResend resend = PendingResend.find(metadata, log.id());
+    if (resend != null) {
+      return resend.restoreMillis();
+    }
     ArchiveRestore restore = ArchiveRestore.findLatest(metadata);
     ProducerRecord producer = metadata.getProducer(log.id());
-    return restore != null
-            && producer != null
-            && (PendingResend.find(metadata, producer) != null
-                || RestoredPosition.mayResend(metadata, producer))
+    return restore != null && producer != null && RestoredPosition.mayResend(metadata, producer)
         ? restore.restoreMillis()
         : 0;
   }

@@ -65,7 +65,7 @@ record OpenCall(
               getStartState(log, metadata),
               isComplete ? 0 : metadata.getVersion(),
               LostSessions.getRestoreMillis(log, metadata),
-              LostSessions.isResendDue(log, metadata)));
+              LostSessions.isAtRestoredPosition(log, metadata)));
       return true;
     }
     if (!hasValidEnd(roll, log, awaitedOffset)) {

@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.RecordEnd;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,8 @@ public record ShardStatus(
     List<RecordEnd> recordEnds,
     boolean isDelayingOutput,
     long checkpointBytes,
-    boolean isDeferringInput,
-    long stepSliceCount) {
+    @SinceRevision(value = 5, isOptional = true) boolean isDeferringInput,
+    @SinceRevision(value = 5, isOptional = true) long stepSliceCount) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,

@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,10 @@ public final class StorageRequests implements MessageCatalog {
    * @param disk null unless the free disk space limits the journal
    */
   @MessageType(id = 262)
-  public record ReportFullJournal(int nodeId, List<RetainedBytes> groups, @Nullable DiskUsage disk)
+  public record ReportFullJournal(
+      int nodeId,
+      List<RetainedBytes> groups,
+      @SinceRevision(value = 5, isOptional = true) @Nullable DiskUsage disk)
       implements ControlRequest<StorageAlarms> {
     @Override
     public Class<StorageAlarms> getReplyType() {

@@ -8,6 +8,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,16 +113,22 @@ public final class LogRequests implements MessageCatalog {
    * @param metadataVersion 0, or the metadata version whose closed region and archived marks the
    *     state's marks may lack
    * @param restoreMillis 0, or the time of a restore whose losses the producer has yet to resend
-   * @param isResendDue whether the producer's name has saved nothing since a restore
+   * @param isAtRestoredPosition null unless a restore has stored the last sequence number of the
+   *     producer's name
    */
   public record OpenedSegment(
       Segment segment,
       ProducerState startState,
       long metadataVersion,
       long restoreMillis,
-      boolean isResendDue) {
+      @SinceRevision(5) @Nullable Boolean isAtRestoredPosition) {
     public OpenedSegment(Segment segment, ProducerState startState, long metadataVersion) {
-      this(segment, startState, metadataVersion, 0, false);
+      this(segment, startState, metadataVersion, 0, null);
+    }
+
+    /** Returns whether the producer's name has saved nothing since a restore. */
+    public boolean isResendDue() {
+      return isAtRestoredPosition != null ? isAtRestoredPosition : restoreMillis != 0;
     }
   }
 

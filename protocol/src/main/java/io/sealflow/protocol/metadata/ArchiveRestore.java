@@ -2,6 +2,7 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -12,22 +13,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation of the archive, which the restore has begun
  * @param pointMillis the time of the restore point
- * @param restoreMillis the wall clock time of the restore
  * @param lastTimeline the number of the last timeline of the restore point
  * @param pipelineVersion the number of its active version
  * @param outputEnds the end of each output log at the restore point
  * @param warnings why later restore points were not used
+ * @param restoreMillis the wall clock time of the restore; 0 if release 0.4.0 has made it
  */
 public record ArchiveRestore(
     int generation,
     String pointKey,
     long pointMillis,
-    long restoreMillis,
     int lastTimeline,
     int pipelineVersion,
     List<LogPosition> outputEnds,
-    List<String> warnings)
+    List<String> warnings,
+    @SinceRevision(5) long restoreMillis)
     implements MetadataRecord {
+  /** The lowest feature level of a restored cluster, which stores {@link RestoredPosition}s. */
+  public static final int MIN_FEATURE_LEVEL = 5;
 
   /** The bits of a timeline's id that hold its generation. */
   private static final long GENERATION_MASK = 0xffff;
@@ -75,6 +78,11 @@ public record ArchiveRestore(
 
   private static boolean isDeleted(ClusterMetadata metadata, Timeline absent) {
     return absent.number() <= HistoryPosition.getLatest(metadata).timeline().number();
+  }
+
+  /** Returns false after a restore by release 0.4.0, which tells only its members to resend. */
+  public boolean storesPositions() {
+    return restoreMillis != 0;
   }
 
   /** Returns whether the restore point has every entry before {@code positions}. */

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A member of a restored cluster that has yet to resend what the restore has lost. If it holds
  * windows, it neither expires nor seals automatically.
+ *
+ * @param restoreMillis the wall clock time of the restore
  */
-public record PendingResend(int source, String producer) implements MetadataRecord {
+public record PendingResend(int source, String producer, long restoreMillis)
+    implements MetadataRecord {
 
   public static RecordKey getKey(int source, String producer) {
     return new RecordKey(RecordKey.Kind.PENDING_RESEND, source, 0, producer);

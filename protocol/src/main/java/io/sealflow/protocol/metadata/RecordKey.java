@@ -2,6 +2,7 @@ package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.wire.SinceRevision;
 
 /** The identity of a {@link MetadataRecord}. */
 public record RecordKey(Kind kind, int first, int second, String name)
@@ -46,6 +47,7 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PENDING_DOWNLOADS,
     PENDING_RESEND,
     SNAPSHOT_CHUNK,
+    @SinceRevision(5)
     RESTORED_POSITION
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasResent whether a session of the name has confirmed its resend, or the name has opened
  *     too late for one
  */
+@SinceRevision(5)
 public record RestoredPosition(int source, String producer, long lastSequence, boolean hasResent)
     implements MetadataRecord {
 

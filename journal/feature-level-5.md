@@ -1,0 +1,35 @@
+# The first step between two real feature levels
+
+The fixes of restores and of the drain check were written while 0.4.0 was unreleased, and changed five records of level 4 in place. After the release, `FormatTest` with the golden files of
+125aedde showed all five.
+
+| Change | At level 4 |
+|---|---|
+| `ShardStatus.isDeferringInput`, `stepSliceCount`, `ReportFullJournal.disk` | Left out. They only refine a wait or a message, so the behaviour is that of 0.4.0 |
+| `PendingResend` had lost a component | It has it again |
+| `OpenedSegment.isResendDue` | A nullable `isAtRestoredPosition`. Null means the rule of 0.4.0 |
+| `RestoredPosition`, `ArchiveRestore.restoreMillis` | Never needed; see below |
+
+## A restore raises the level to 5
+
+Without `RestoredPosition`, a restored cluster does not tell a producer that joined after the restore point to resend, which loses acknowledged events.
+
+| Option | Result |
+|---|---|
+| Keep the level of the restore point, and the loss until `--finish` | The archives of 0.4.0 are the ones that exist, so the fix would miss every first restore |
+| Keep the level, and admit no unknown name until `--finish` | Safe, but a stop of new producers in the middle of a disaster recovery |
+| **Restore at level 5 at least** | Chosen. Its cost is that nodes and Java clients of 0.4.0 cannot join that cluster. Who needs them restores with 0.4.0 |
+
+A first version stored positions for every restored cluster at level 5. A cluster that 0.4.0 had restored long ago would then have told each tokenless producer to resend at its next opening.
+So positions belong only to a restore that has stored its time.
+
+## A full stop from 0.3.0 reaches the highest level
+
+The switch of corrected rules waits for the highest level. With one level, that was always true. With two, an upgrade from 0.3.0 would hold its sources until `--finish`, although no node can go
+back to 0.3.0. The stored level cannot tell this case: it is 0 also in a cluster that 0.4.0 has upgraded. The nodes' records can, because they name a release only from 0.4.0 on.
+The first registration in a cluster without such a record raises the level, as in a new cluster.
+
+## A test that needed a fast machine
+
+CI failed `RollingUpgradeTest.nodesGoBackAfterRestoreWithNextRelease`. The test removed both producers of a source and left a window open. After 30 s that is rightly a problem of the status, so
+`cluster status --wait` succeeded only if three restarts took less. The test now seals that window. Its assertions are unchanged.
