@@ -15,9 +15,11 @@ public enum RuleVersion {
   V2,
   /** The rules of release 25aab069. */
   V3,
-  V4;
+  /** The rules of release 125aedde. */
+  V4,
+  V5;
 
-  public static final RuleVersion CURRENT = V4;
+  public static final RuleVersion CURRENT = V5;
 
   public boolean isAtLeast(RuleVersion other) {
     return compareTo(other) >= 0;

@@ -50,6 +50,8 @@ class RuleCorrectionsTest {
           V1 | '1d'       | type: map, select: {product: amount * -0.5}          | true
           V2 | '1d', '+06:00' | type: aggregate, by: [day], compute: {total: count(*)} | true
           V2 | '1d'       | type: aggregate, by: [day], compute: {total: count(*)} | false
+          V4 | '1d', '+06:00' | type: aggregate, by: [day], compute: {total: count(*)} | false
+          V4 | '1d'       | type: threshold, by: [day], when: count(*) > 1, select: {number: CAST(text AS int64)} | false
           """)
   void upgradeIsNeededWhereResultsCanDiffer(
       RuleVersion rules, String window, String component, boolean expected) {
