@@ -13,6 +13,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
 import io.sealflow.protocol.log.LogMessages.Append;
 import io.sealflow.protocol.log.LogMessages.AppendStatus;
+import io.sealflow.protocol.seal.EncodedStep;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.seal.SealMapCodec;
 import io.sealflow.protocol.wire.Codec;
@@ -33,9 +34,12 @@ public final class DirectCodecs implements CodecOverrides {
 
   @Override
   public Codec selectCodec(Class<?> type, Supplier<Codec> derived) {
-    return type == SealMap.class
-        ? Codec.of("sealmap", SealMapCodec::encode, SealMapCodec::decode)
-        : specializeCodec(type, derived.get());
+    if (type == SealMap.class) {
+      return Codec.of("sealmap", SealMapCodec::encode, SealMapCodec::decode);
+    } else if (type == EncodedStep.class) {
+      return Codec.of("bytes", EncodedStep::write, EncodedStep::read);
+    }
+    return specializeCodec(type, derived.get());
   }
 
   /** Returns the direct codec of {@code type}, or {@code derived} if it has none. */

@@ -313,7 +313,7 @@ public final class ClusterMetadata {
     delta.puts().forEach(record -> putEntry(new Entry(newVersion, record)));
     if (step != null) {
       lastStep = step.number();
-      steps.addStep(step);
+      steps.addStep(step, ClusterIdentity.getFeatureLevel(this));
       for (SealStep.SourceAdvance advance : step.advances()) {
         closures.put(advance.source(), getClosure(advance.source()).add(step, advance));
       }

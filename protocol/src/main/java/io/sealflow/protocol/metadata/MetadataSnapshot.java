@@ -1,17 +1,18 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.seal.EncodedStep;
 import java.util.List;
 
 /**
  * All metadata at one version.
  *
- * @param steps the encodings of the retained steps, which end at {@code lastStep}
+ * @param steps the retained steps, which end at {@code lastStep}
  */
 public record MetadataSnapshot(
     long version,
     List<Entry> entries,
     long lastStep,
-    List<byte[]> steps,
+    List<EncodedStep> steps,
     List<SourceClosure> closures) {
   /** A record and the metadata version that wrote it. */
   public record Entry(long version, MetadataRecord record) {}

@@ -1,7 +1,7 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.seal.EncodedStep;
 import io.sealflow.protocol.seal.SealStep;
-import io.sealflow.protocol.wire.RecordCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -10,10 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The seal steps that are not trimmed. They are kept encoded, in about a tenth of the memory. */
 final class RetainedSteps {
-  private static final RecordCodec<SealStep> CODEC = RecordCodec.of(SealStep.class);
   private static final int CACHE_SIZE = 4;
 
-  private final NavigableMap<Long, byte[]> encodedSteps = new TreeMap<>();
+  private final NavigableMap<Long, EncodedStep> encodedSteps = new TreeMap<>();
   // Indexed by the step's number modulo the size.
   private final @Nullable SealStep[] cache = new SealStep[CACHE_SIZE];
   private long byteCount;
@@ -26,46 +25,46 @@ final class RetainedSteps {
     return byteCount;
   }
 
-  List<byte[]> getEncodedSteps() {
+  List<EncodedStep> getEncodedSteps() {
     return List.copyOf(encodedSteps.values());
   }
 
   @Nullable SealStep getStep(long number) {
-    byte[] bytes = encodedSteps.get(number);
-    if (bytes == null) {
+    EncodedStep encoded = encodedSteps.get(number);
+    if (encoded == null) {
       return null;
     }
     int index = (int) (number % CACHE_SIZE);
     SealStep cached = cache[index];
     if (cached == null || cached.number() != number) {
-      cache[index] = CODEC.decode(bytes);
+      cache[index] = encoded.decode();
     }
     return cache[index];
   }
 
-  void addStep(SealStep step) {
-    putBytes(step.number(), CODEC.encode(step));
+  void addStep(SealStep step, int featureLevel) {
+    putStep(step.number(), EncodedStep.encode(step, featureLevel));
     cache[(int) (step.number() % CACHE_SIZE)] = step;
   }
 
   /** Deletes the steps up to {@code lastTrimmedStep}. */
   void trimSteps(long lastTrimmedStep) {
-    Map<Long, byte[]> trimmed = encodedSteps.headMap(lastTrimmedStep, true);
-    trimmed.values().forEach(bytes -> byteCount -= bytes.length);
+    Map<Long, EncodedStep> trimmed = encodedSteps.headMap(lastTrimmedStep, true);
+    trimmed.values().forEach(step -> byteCount -= step.bytes().length);
     trimmed.clear();
   }
 
   /** Replaces all steps by {@code steps}, which end at {@code lastStep}. */
-  void restoreSteps(long lastStep, List<byte[]> steps) {
+  void restoreSteps(long lastStep, List<EncodedStep> steps) {
     trimSteps(Long.MAX_VALUE);
     long number = lastStep - steps.size();
-    for (byte[] bytes : steps) {
-      putBytes(++number, bytes);
+    for (EncodedStep step : steps) {
+      putStep(++number, step);
     }
   }
 
-  private void putBytes(long number, byte[] bytes) {
-    encodedSteps.put(number, bytes);
-    byteCount += bytes.length;
+  private void putStep(long number, EncodedStep step) {
+    encodedSteps.put(number, step);
+    byteCount += step.bytes().length;
   }
 }

@@ -108,8 +108,9 @@ public final class SnapshotParts {
     }
     int stepIndex = start.stepIndex();
     while (stepIndex < snapshot.steps().size()
-        && (byteCount == 0 || byteCount + snapshot.steps().get(stepIndex).length <= PART_BYTES)) {
-      byteCount += snapshot.steps().get(stepIndex++).length;
+        && (byteCount == 0
+            || byteCount + snapshot.steps().get(stepIndex).bytes().length <= PART_BYTES)) {
+      byteCount += snapshot.steps().get(stepIndex++).bytes().length;
     }
     int closureIndex = start.closureIndex();
     SealKey key = start.key();
