@@ -7,7 +7,7 @@ import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
 import java.util.List;
 
-/** The messages by which clients read the tables of sinks, and their replicas compare positions. */
+/** The messages by which clients read the tables of sinks. */
 public final class LookupMessages implements MessageCatalog {
   /** The most keys of one {@link Lookup}. */
   public static final int MAX_KEY_COUNT = 10_000;
@@ -56,7 +56,7 @@ public final class LookupMessages implements MessageCatalog {
   /** Why a replica does not answer. */
   public enum Reason {
     NOT_RUNNING("is starting, restoring or moving"),
-    LAGGING("is not known to be within a second of its peers"),
+    LAGGING("is not known to be within a second of its sink"),
     NOT_REACHED("has not reached the required cursor or complete_before"),
     OVERLOADED("has too many waiting lookups"),
     OTHER_HISTORY("has a history without the required cursor"),
@@ -75,11 +75,14 @@ public final class LookupMessages implements MessageCatalog {
     }
   }
 
-  /** Asks a peer for its position. {@code sentNanos} is a time of the sender's own clock. */
+  /**
+   * Asks a peer for its position. Only release 0.4.0 sends it. Without a reply, it queries the ends
+   * of the logs.
+   */
   @MessageType(id = 503)
   public record TableProbe(int stage, int shard, long runId, long sentNanos) implements Message {}
 
-  /** The position of a peer at some time after {@code probe} was sent. */
+  /** The reply of release 0.4.0 to {@code probe}. */
   @MessageType(id = 504)
   public record TableProbeReply(TableProbe probe, TablePosition position) implements Message {}
 }

@@ -16,23 +16,30 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An application that keeps looking up keys, one call at a time for each table. It checks at once
- * that no answer is older than its previous one, or than the call has required.
+ * that no answer is older than its previous one, than the call has required, or than what a
+ * consumer had read a second before the call.
  */
 final class LookupClient {
   private static final int MAX_PAUSE_MILLIS = 60;
 
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** {@code deliveredCursor} is what a consumer had read {@link #MAX_LAG_NANOS} before the call. */
   private record Call(
       String sink,
       List<Tuple> keys,
       @Nullable Cursor requiredCursor,
-      @Nullable Instant requiredTime) {}
+      @Nullable Instant requiredTime,
+      @Nullable Cursor deliveredCursor) {}
 
+  private final Simulation simulation;
   private final RandomGenerator random;
   private final SealflowClient client;
   private final Workload workload;
@@ -42,7 +49,11 @@ final class LookupClient {
   private final Map<List<Object>, Instant> completeTimes = new HashMap<>();
   private final Map<String, Integer> answerCounts = new HashMap<>();
 
+  /** By sink, the cursors of consumers at the simulated times of earlier calls. */
+  private final Map<String, TreeMap<Long, Cursor>> deliveredCursors = new HashMap<>();
+
   LookupClient(Simulation simulation, ClusterSimulation run, LookupChecker checker) {
+    this.simulation = simulation;
     random = simulation.getRandom();
     client =
         run.getCluster()
@@ -79,7 +90,8 @@ final class LookupClient {
         checker.getOracle(sink).hasSealedTime() && random.nextInt(8) == 0
             ? Instant.ofEpochMilli(workload.getEventTimeMillis() - random.nextInt(3000))
             : null;
-    Call call = new Call(sink, drawKeys(sink, reader), cursor, time);
+    Call call =
+        new Call(sink, drawKeys(sink, reader), cursor, time, sampleDeliveredCursor(sink, reader));
     Duration wait = Duration.ofMillis(random.nextInt(3) * 300L);
     var _ =
         client
@@ -95,6 +107,20 @@ final class LookupClient {
             .whenComplete(
                 (answers, failure) ->
                     client.getLoop().execute(() -> finishCall(call, answers, failure)));
+  }
+
+  /**
+   * Records the cursor of {@code reader}, and returns one of {@link #MAX_LAG_NANOS} ago or more.
+   */
+  private @Nullable Cursor sampleDeliveredCursor(String sink, SinkReader reader) {
+    TreeMap<Long, Cursor> cursors = deliveredCursors.computeIfAbsent(sink, _ -> new TreeMap<>());
+    long nowNanos = simulation.getElapsedNanos();
+    Cursor cursor = reader.getCursor(sink);
+    if (cursor != null) {
+      cursors.put(nowNanos, cursor);
+    }
+    Map.Entry<Long, Cursor> delivered = cursors.floorEntry(nowNanos - MAX_LAG_NANOS);
+    return delivered == null ? null : delivered.getValue();
   }
 
   /** Draws recently delivered keys, and some that may have no record yet. */
@@ -145,7 +171,8 @@ final class LookupClient {
     Instant time = answer.getCompleteBefore();
     Instant previousTime = time == null ? null : completeTimes.put(List.of(call.sink, key), time);
     Promise.CORRECT_LOOKUP.require(
-        (call.requiredCursor == null || !answer.getCursor().isBehind(call.requiredCursor))
+        Stream.of(call.requiredCursor, call.deliveredCursor)
+                .allMatch(least -> least == null || !answer.getCursor().isBehind(least))
             && Stream.of(call.requiredTime, previousTime)
                 .allMatch(least -> least == null || !requireNonNull(time).isBefore(least)),
         () ->

@@ -6,8 +6,6 @@ import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.LookupMessages.Lookup;
 import io.sealflow.protocol.lookup.LookupMessages.LookupRefusal;
 import io.sealflow.protocol.lookup.LookupMessages.Reason;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbeReply;
 import io.sealflow.protocol.lookup.TableCodec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.worker.shard.ShardId;
@@ -18,9 +16,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Passes lookups, probes and timers to the running replicas of tables on this node. */
+/** Passes lookups and timers to the running replicas of tables on this node. */
 public final class LookupServer {
-  /** The period of probes, and the precision of the end of a wait. */
+  /** The period of the queries of the logs' ends, and the precision of the end of a wait. */
   static final Duration TICK = Duration.ofMillis(160);
 
   private final ShardScheduler scheduler;
@@ -41,14 +39,6 @@ public final class LookupServer {
     this.tables = tables;
     this.scheduler = scheduler;
     node.network().setHandler(Lookup.class, this::onLookup);
-    node.network()
-        .setHandler(
-            TableProbe.class,
-            (peer, probe) -> visitTable(getShard(probe), table -> table.onProbe(peer, probe)));
-    node.network()
-        .setHandler(
-            TableProbeReply.class,
-            (_, reply) -> visitTable(getShard(reply.probe()), table -> table.onProbeReply(reply)));
     node.loop()
         .scheduleRepeating(TICK, () -> shards.forEach(id -> visitTable(id, TableReplica::onTick)));
     metadata.addListener(
@@ -68,10 +58,6 @@ public final class LookupServer {
     } else {
       table.onLookup(client, lookup);
     }
-  }
-
-  private static ShardId getShard(TableProbe probe) {
-    return new ShardId(probe.stage(), probe.shard());
   }
 
   private void visitTable(ShardId id, Consumer<TableReplica> visitor) {

@@ -2,8 +2,6 @@ package io.sealflow.worker.lookup;
 
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbeReply;
 import io.sealflow.protocol.lookup.TableLayout;
 import io.sealflow.protocol.lookup.TablePosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
@@ -18,28 +16,21 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides whether a replica of a table is within a second of its peers. Silence proves nothing, as
- * the replica may be cut off or have been paused. It must have reached a position that a peer, or
- * else the end of the sink's logs, had at some time in the last second of its own clock.
+ * Decides whether a replica of a table is within a second of its sink. It must have reached the
+ * ends that the sink's logs had at some time in the last second of its own clock. Neither silence
+ * nor a peer proves that: all replicas may be paused, cut off or overloaded together.
  */
 final class TableFreshness {
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The ends of the logs are queried when no peer has confirmed the replica for this long. */
-  private static final long END_QUERY_NANOS = MAX_LAG_NANOS * 2 / 5;
-
-  /** A peer may have had a position for one probe period before it reported it. */
-  private static final long MAX_PENDING_NANOS = MAX_LAG_NANOS - LookupServer.TICK.toNanos();
-
   /** Holds the observations of several seconds, so dropping the oldest changes no decision. */
   private static final int MAX_OBSERVATION_COUNT = 64;
 
-  /** A position that a peer or the logs had at or after {@code askedNanos}. */
-  private record Observation(long askedNanos, TablePosition position, boolean isOfPeer) {}
+  /** The ends that the logs had at or after {@code askedNanos}. */
+  private record Observation(long askedNanos, TablePosition position) {}
 
   private final ShardContext context;
   private final TableLayout layout;
-  private final long runId;
   private final Deque<Observation> unreached = new ArrayDeque<>();
   private final List<EventLoop.Timer> endQueries = new ArrayList<>();
   private boolean hasCaughtUp;
@@ -48,35 +39,24 @@ final class TableFreshness {
   TableFreshness(ShardContext context, TableLayout layout) {
     this.context = context;
     this.layout = layout;
-    runId = context.node().loop().getRandom().nextLong();
   }
 
-  /** Returns whether the replica has once been current. Only then may it confirm its peers. */
+  /** Returns whether the replica has once been current. */
   boolean hasCaughtUp() {
     return hasCaughtUp;
   }
 
   boolean isFresh() {
     long nowNanos = context.node().loop().getMonotonicNanos();
-    for (Observation observation : unreached) {
-      if (observation.isOfPeer && nowNanos - observation.askedNanos > MAX_PENDING_NANOS) {
-        return false;
-      }
-    }
     return hasCaughtUp && nowNanos - confirmedNanos < MAX_LAG_NANOS;
   }
 
-  /** Asks for further observations, and calls {@code onEnds} after one of the logs. */
-  void sendProbes(Runnable onEnds) {
-    long nowNanos = context.node().loop().getMonotonicNanos();
-    TableProbe probe = new TableProbe(context.id().stage(), context.id().shard(), runId, nowNanos);
-    context.getPeerNodes().forEach(nodeId -> context.sendMessage(nodeId, probe));
-    if (endQueries.isEmpty() && (!hasCaughtUp || nowNanos - confirmedNanos > END_QUERY_NANOS)) {
-      queryEnds(nowNanos, onEnds);
+  /** Asks for the ends of the logs, unless a query is pending, and then calls {@code onEnds}. */
+  void queryEnds(Runnable onEnds) {
+    if (!endQueries.isEmpty()) {
+      return;
     }
-  }
-
-  private void queryEnds(long askedNanos, Runnable onEnds) {
+    long askedNanos = context.node().loop().getMonotonicNanos();
     List<Integer> outputs = layout.sink().outputs();
     Map<Integer, long[]> ends = new HashMap<>();
     for (int output : outputs) {
@@ -95,21 +75,14 @@ final class TableFreshness {
                               new TablePosition(
                                   HistoryPosition.UNKNOWN,
                                   layout.getVersion(),
-                                  outputs.stream().map(ends::get).toList()),
-                              false));
+                                  outputs.stream().map(ends::get).toList())));
                       onEnds.run();
                     }
                   }));
     }
     if (outputs.isEmpty()) {
-      addObservation(new Observation(askedNanos, TablePosition.START, false));
+      addObservation(new Observation(askedNanos, TablePosition.START));
       onEnds.run();
-    }
-  }
-
-  void onProbeReply(TableProbeReply reply) {
-    if (reply.probe().runId() == runId) {
-      addObservation(new Observation(reply.probe().sentNanos(), reply.position(), true));
     }
   }
 

@@ -14,8 +14,6 @@ import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.LookupMessages.Lookup;
 import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.protocol.lookup.LookupMessages.Reason;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbe;
-import io.sealflow.protocol.lookup.LookupMessages.TableProbeReply;
 import io.sealflow.protocol.lookup.TableLayout;
 import io.sealflow.protocol.lookup.TablePosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -141,21 +139,10 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
 
   void onTick() {
     if (isPrepared()) {
-      freshness.sendProbes(this::updateFreshness);
+      freshness.queryEnds(this::updateFreshness);
       answerLoadedLookups();
       answerWaitingLookups();
     }
-  }
-
-  void onProbe(Peer peer, TableProbe probe) {
-    if (position != null && freshness.hasCaughtUp()) {
-      peer.send(new TableProbeReply(probe, position));
-    }
-  }
-
-  void onProbeReply(TableProbeReply reply) {
-    freshness.onProbeReply(reply);
-    updateFreshness();
   }
 
   private void updateFreshness() {
