@@ -40,7 +40,9 @@ final class Recorder {
     SWITCHING,
     ACTIVATED,
     SPILLED,
-    POISONED
+    POISONED,
+    TABLES,
+    ARCHIVED
   }
 
   private final Map<String, List<String>> expectedRecords = new TreeMap<>();
@@ -57,6 +59,7 @@ final class Recorder {
         switch (kind) {
           case SPILLED -> Scenario.createWithSpilledWindows();
           case POISONED -> Scenario.createWithPoisonRecords();
+          case TABLES, ARCHIVED -> Scenario.createWithEventTimeRules();
           default -> Scenario.createWithAllStageModes();
         };
   }
@@ -100,7 +103,7 @@ final class Recorder {
       Map<Path, byte[]> manifests = readManifests(directory);
       session.sendCalls(calls.subList(calls.size() / 3, calls.size()));
       session.readAllOutput();
-      if (kind == Kind.CRASHED || kind == Kind.SPILLED) {
+      if (kind == Kind.CRASHED || kind == Kind.SPILLED || kind == Kind.TABLES) {
         cluster.getNodes(NodeRole.WORKER).forEach(node -> cluster.pause(node.id()));
       }
       session.sendCalls(scenario.savedCalls());
@@ -113,7 +116,8 @@ final class Recorder {
               "subscription", Session.SUBSCRIPTION,
               "lastSequences", session.lastSequences,
               "remainingCalls", scenario.remainingCalls(),
-              "sinks", sinks);
+              "sinks", sinks,
+              "tableRecords", findTableRecords());
       new ObjectMapper().writeValue(directory.resolve("fixture.json").toFile(), fixture);
     }
   }
@@ -143,11 +147,27 @@ final class Recorder {
         killNodes(cluster);
         requireSpilledWindows(directory);
       }
+      case TABLES -> killNodes(cluster);
+      case ARCHIVED -> {
+        session.createRestorePoint();
+        killNodes(cluster);
+      }
       case POISONED -> {
         session.waitForPoisonRecords(Scenario.STOPPED_SHARD_COUNT);
         killNodes(cluster);
       }
     }
+  }
+
+  /** Returns the last record of each account in the keyed sink, which has them in log order. */
+  private Map<String, String> findTableRecords() {
+    Map<String, String> records = new TreeMap<>();
+    if (kind == Kind.TABLES || kind == Kind.ARCHIVED) {
+      for (String record : expectedRecords.get("totals")) {
+        records.put(record.replaceFirst(".*account_id=(\\d+).*", "$1"), record);
+      }
+    }
+    return records;
   }
 
   private static void killNodes(LocalCluster cluster) {
@@ -158,7 +178,7 @@ final class Recorder {
     try (Stream<Path> paths = Files.walk(directory)) {
       if (paths.noneMatch(
           path ->
-              path.getFileName().toString().startsWith("scratch-")
+              path.getFileName().toString().startsWith("sorted-")
                   && Files.exists(path.resolveSibling("manifest")))) {
         throw new IllegalStateException("no shard with a checkpoint has spilled a window");
       }
@@ -211,7 +231,11 @@ final class Recorder {
       nodes.add(new NodeSpec(id, "node-" + id, zone, HOST, ports.next(), ports.next(), roles));
     }
     Path file = Files.createDirectories(outputDirectory.resolve(name)).resolve("cluster.yaml");
-    new ClusterFile(file, nodes, Map.of("memory", scenario.memory())).write();
+    Map<String, String> settings = new TreeMap<>(Map.of("memory", scenario.memory()));
+    if (kind == Kind.ARCHIVED) {
+      settings.put("archive", file.resolveSibling("archive").toUri().toString());
+    }
+    new ClusterFile(file, nodes, settings).write();
     return LocalCluster.start(file);
   }
 

@@ -42,6 +42,18 @@ record Scenario(
         input.addSkips(STOPPED_SHARD_COUNT).addEvents(300, 7).addEnd("events").takeCalls());
   }
 
+  /** Most accounts have no event after the checkpoints, so only stored state answers for them. */
+  static Scenario createWithEventTimeRules() {
+    Input input = new Input();
+    return new Scenario(
+        Path.of("event-time.yaml"),
+        "256MiB",
+        input.addEvents(4_000, 500).addEventSeal().addEvents(200, 500).takeCalls(),
+        input.addEvents(1_500, 100).addEventSeal().takeCalls(),
+        input.addEvents(500, 200).addEventSeal().addEvents(100, 200).takeCalls(),
+        input.addEvents(2_000, 300).addEnd("events").takeCalls());
+  }
+
   static Scenario createWithSpilledWindows() {
     Input input = new Input();
     return new Scenario(

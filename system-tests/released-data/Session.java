@@ -131,6 +131,10 @@ final class Session implements AutoCloseable {
     return counts;
   }
 
+  void createRestorePoint() {
+    client.getAdminClient().createRestorePoint(TIMEOUT).join();
+  }
+
   /** Adds {@code count} entries to the controllers' log. */
   void repeatCommit(int count) {
     SinkConsumer consumer = consumers.get("errors");
@@ -145,7 +149,7 @@ final class Session implements AutoCloseable {
     var status = replacements.getStatus().join();
     Bundle active = client.getAdminClient().downloadBundle(status.deployment()).join();
     var checked = CheckedChange.check(status, active, bundle, CheckedChange.Overrides.NONE);
-    replacements.replace(checked.change(), TIMEOUT);
+    replacements.replace(checked.change().withNewVersion(), TIMEOUT);
     while (status.replacement() == null || status.replacement().phase().compareTo(phase) < 0) {
       status = replacements.getStatus().join();
     }

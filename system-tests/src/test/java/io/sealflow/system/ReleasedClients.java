@@ -27,6 +27,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import io.sealflow.client.SinkTable;
+import io.sealflow.client.LookupAnswer;
+import org.jspecify.annotations.Nullable;
 
 /** Continues the producers and consumers of a {@link ReleasedCluster}. */
 final class ReleasedClients {
@@ -41,6 +44,7 @@ final class ReleasedClients {
     waitForRuleUpgrade(client.getAdminClient());
     List<LogPosition> ends = client.getAdminClient().waitUntilDrained(TIMEOUT).join();
     checkSinks(client, fixture, ends);
+    checkTable(client, fixture.tableRecords());
     assertThat(client.getAdminClient().waitUntilReplicated(TIMEOUT).join().alarms()).isEmpty();
   }
 
@@ -145,6 +149,18 @@ final class ReleasedClients {
             .isEqualTo(expected.getValue().stream().sorted().toList());
       }
     }
+  }
+
+  private static void checkTable(SealflowClient client, @Nullable Map<Long, String> expected) {
+    if (expected == null || expected.isEmpty()) {
+      return;
+    }
+    List<Long> keys = List.copyOf(expected.keySet());
+    SinkTable table =
+        client.openTable("totals").join().withCompleteBefore(LookupAnswer.FINAL).withWait(TIMEOUT);
+    assertThat(table.lookUpKeys(keys).join())
+        .map(answer -> new TreeMap<>(requireNonNull(answer.getRecord())).toString())
+        .isEqualTo(keys.stream().map(expected::get).toList());
   }
 
   private static List<String> readRecords(SinkConsumer consumer, List<LogPosition> ends)

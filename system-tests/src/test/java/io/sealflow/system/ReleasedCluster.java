@@ -32,6 +32,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.jspecify.annotations.Nullable;
+import io.sealflow.node.RestoreRequest;
 
 /** A copy of a cluster that {@code released-data/record} has recorded with an earlier release. */
 record ReleasedCluster(Path clusterFile, Fixture fixture) {
@@ -43,12 +44,14 @@ record ReleasedCluster(Path clusterFile, Fixture fixture) {
    *
    * @param subscription the name of every sink's subscription
    * @param lastSequences by "source/producer", the last acknowledged sequence number
+   * @param tableRecords by key, the final record in the table of the sink "totals"
    */
   record Fixture(
       String subscription,
       Map<String, Long> lastSequences,
       List<Call> remainingCalls,
-      Map<String, ExpectedRecords> sinks) {}
+      Map<String, ExpectedRecords> sinks,
+      @Nullable Map<Long, String> tableRecords) {}
 
   /** A call of a producer, or the action "drain". */
   record Call(String action, String source, String producer, List<@Nullable Object> values) {}
@@ -72,15 +75,23 @@ record ReleasedCluster(Path clusterFile, Fixture fixture) {
       // The present rules correct the recorded results of its latest join.
       settings.put("rule_upgrade", "manual");
     }
+    boolean isArchive = Files.exists(directory.resolve("archive"));
+    if (isArchive) {
+      settings.put("archive", directory.resolve("archive").toUri().toString());
+    }
     ClusterFile recorded = ClusterFile.read(directory);
     ClusterFile cluster =
         new ClusterFile(recorded.path(), assignFreePorts(recorded.nodes()), settings);
     cluster.write();
     Properties identity = new Properties();
-    try (Reader reader = Files.newBufferedReader(directory.resolve("data/node-1/identity"))) {
+    Path identityFile = directory.resolve(isArchive ? "identity" : "data/node-1/identity");
+    try (Reader reader = Files.newBufferedReader(identityFile)) {
       identity.load(reader);
     }
     createAuthority(cluster, new BigInteger(identity.getProperty("cluster"), 16));
+    if (isArchive) {
+      RestoreRequest.createRequests(cluster, cluster.nodes());
+    }
     return new ReleasedCluster(
         cluster.path(),
         new ObjectMapper()
