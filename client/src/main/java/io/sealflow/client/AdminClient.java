@@ -108,7 +108,10 @@ public final class AdminClient {
     if (network.getFeatureLevel() >= level) {
       return CompletableFuture.completedFuture(new Done());
     }
-    return getStatus()
+    return pollUntil(
+            CALL_TIMEOUT,
+            "the cluster had no feature level",
+            () -> getStatus().thenApply(AdminClient::checkFirstRegistration))
         .thenApply(
             status -> {
               if (status.featureLevel() < level) {
@@ -119,8 +122,16 @@ public final class AdminClient {
                         .formatted(
                             SoftwareRelease.CURRENT.version(), level, status.featureLevel()));
               }
+              network.raiseFeatureLevel(level);
               return new Done();
             });
+  }
+
+  /** The first registration of a release with feature levels decides the cluster's level. */
+  private static PollResult<ClusterStatus> checkFirstRegistration(ClusterStatus status) {
+    return status.nodes().stream().anyMatch(node -> node.record().release() != null)
+        ? PollResult.ofValue(status)
+        : PollResult.ofPending("no node has joined");
   }
 
   /** Downloads the bundle of {@code deployment}, which {@link #getStatus} returns. */
