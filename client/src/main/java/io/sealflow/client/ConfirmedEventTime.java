@@ -15,8 +15,9 @@ import java.util.function.IntToLongFunction;
  */
 public final class ConfirmedEventTime {
   /**
-   * A vote of n events ends after an n-th of this time, if no event waits. Otherwise a feed that
-   * ends with a jump would leave its windows open.
+   * A vote of n events ends once they have kept arriving for an n-th of this time, if no event
+   * waits. A pause counts too if the jump fits the {@link FeedHistory}, because a feed that ends
+   * with a jump would otherwise leave its windows open.
    */
   public static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -24,12 +25,15 @@ public final class ConfirmedEventTime {
   public static final long NO_WRITE_TIME = SealMap.OPEN;
 
   private final FutureTimes futureTimes = new FutureTimes();
+  private final FeedHistory history;
   private final long latenessMillis;
   private final int minFirstVoteCount;
   private OutlierFilter filter;
 
   /** The time since which all events were at most the lateness behind the clock, or CLOSED. */
   private long firstCurrentTime = SealMap.CLOSED;
+
+  private boolean hasOnlyCurrentEvents = true;
 
   /** Whether the last event that was not in the future had happened before it was written. */
   private boolean areWriteTimesBounds;
@@ -42,6 +46,7 @@ public final class ConfirmedEventTime {
     this.minFirstVoteCount = minFirstVoteCount;
     latenessMillis = lateness.toMillis();
     filter = new OutlierFilter(latenessMillis);
+    history = new FeedHistory(sealedTime != SealMap.OPEN);
     if (sealedTime != SealMap.OPEN) {
       filter.confirmTime(Math.min(sealedTime, Long.MAX_VALUE - latenessMillis) + latenessMillis);
     }
@@ -103,15 +108,25 @@ public final class ConfirmedEventTime {
   public long computeSealTime(long nowMillis) {
     handleClockChange(nowMillis);
     if (filter.getConfirmedTime() == SealMap.OPEN && filter.getVoteCount() >= minFirstVoteCount) {
-      filter.endVote();
+      if (hasOnlyCurrentEvents) {
+        filter.endAllVotes();
+      } else {
+        filter.endVote();
+      }
     }
     return subtractLateness(filter.getConfirmedTime());
   }
 
   private boolean isVoteExpired(long nowMillis) {
     int voteCount = filter.getVoteCount();
-    return voteCount > 0
-        && (nowMillis - filter.getVoteStartMillis()) * voteCount >= VOTE_TIMEOUT.toMillis();
+    if (voteCount == 0) {
+      return false;
+    }
+    long timeoutMillis = VOTE_TIMEOUT.toMillis() / voteCount;
+    long startMillis = filter.getVoteStartMillis();
+    return nowMillis - startMillis >= timeoutMillis
+        && (filter.getLastVoteMillis() - startMillis >= timeoutMillis
+            || history.isJumpPlausible(filter, nowMillis - startMillis));
   }
 
   private void handleClockChange(long nowMillis) {
@@ -133,16 +148,16 @@ public final class ConfirmedEventTime {
     futureTimes.clear();
     areWriteTimesBounds = !isAfterWrite;
     boolean isCurrent = time >= subtractLateness(nowMillis);
-    long confirmedTime = filter.getConfirmedTime();
+    history.addEvent(filter.getConfirmedTime());
     boolean isFeedCurrent =
-        firstCurrentTime != SealMap.CLOSED
-            && (confirmedTime >= firstCurrentTime || confirmedTime == SealMap.OPEN);
+        firstCurrentTime != SealMap.CLOSED && filter.getConfirmedTime() >= firstCurrentTime;
     if (isCurrent && isFeedCurrent) {
       // The clock explains the difference to the previous event.
       filter.confirmTime(time);
     } else {
       filter.addTime(time, nowMillis);
     }
+    hasOnlyCurrentEvents &= isCurrent;
     firstCurrentTime = isCurrent ? Math.min(firstCurrentTime, time) : SealMap.CLOSED;
   }
 

@@ -29,7 +29,7 @@ public final class OutlierFilter {
     return confirmedTime;
   }
 
-  /** {@code nowMillis} affects only {@link #getVoteStartMillis}. */
+  /** {@code nowMillis} affects only {@link #getVoteStartMillis} and {@link #getLastVoteMillis}. */
   public void addTime(long time, long nowMillis) {
     addVote(time, nowMillis);
     if (voteCount == MAX_VOTE_COUNT) {
@@ -51,11 +51,18 @@ public final class OutlierFilter {
     } while (confirmedTime > previousTime);
   }
 
-  /** Counts the median, but no time after the last event, whose successors may be near it. */
   void endVote() {
     if (voteCount > 0) {
-      confirmTime(Math.min(findMedianTime(), times[voteCount - 1]));
+      confirmTime(findVotedTime());
     }
+  }
+
+  /**
+   * Returns the median, but no time after the last event, whose successors may be near it. Requires
+   * a vote in progress.
+   */
+  long findVotedTime() {
+    return Math.min(findMedianTime(), times[voteCount - 1]);
   }
 
   /** Counts {@code time} without a vote. The jumps that remain beyond it start another one. */
@@ -80,6 +87,11 @@ public final class OutlierFilter {
   /** Requires a vote in progress. */
   long getVoteStartMillis() {
     return arrivalMillis[0];
+  }
+
+  /** Requires a vote in progress. */
+  long getLastVoteMillis() {
+    return arrivalMillis[voteCount - 1];
   }
 
   /** Returns the time of the last event if that is a jump, and otherwise {@link SealMap#OPEN}. */

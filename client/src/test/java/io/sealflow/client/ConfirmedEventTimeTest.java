@@ -1,0 +1,136 @@
+package io.sealflow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
+import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.seal.SealMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ConfirmedEventTimeTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final long LATENESS_MILLIS = 5_000;
+  private static final long START_MILLIS = 1_767_225_600_000L;
+  private static final Schema SCHEMA = Schema.of(Field.of("time", FieldType.TIMESTAMP));
+
+  private ConfirmedEventTime eventTime = createEventTime(LATENESS_MILLIS, SealMap.OPEN);
+  private long nowMillis = START_MILLIS + 200 * HOUR_MILLIS;
+  private long sealedTime = SealMap.OPEN;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 200);
+  }
+
+  /** Draws the lateness, the batches, and the positions and sizes of bursts and of pauses. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void fewOutliersMakeNoSuccessorLate(int seed) {
+    Random random = new Random(seed);
+    eventTime = createEventTime(List.of(0L, 5_000L, 600_000L).get(seed % 3), SealMap.OPEN);
+    int batchSize = List.of(1, 50, 8_000).get(random.nextInt(3));
+    int burstIndex = 30 + random.nextInt(200);
+    for (int index = 0; index < 1_000; index++) {
+      long time = START_MILLIS + 1_000L * index;
+      assertThat(sealedTime).as("the seal before event %d", index).isLessThanOrEqualTo(time);
+      addEvent(time);
+      if (index == burstIndex) {
+        long outlier = random.nextBoolean() ? nowMillis : time + HOUR_MILLIS;
+        IntStream.range(0, 1 + random.nextInt(10)).forEach(unused -> addEvent(outlier));
+        if (random.nextBoolean()) {
+          pauseFor(random.nextInt(600_000));
+        }
+        burstIndex += 30 + random.nextInt(500);
+      }
+      if (index % batchSize == batchSize - 1) {
+        pauseFor(20);
+      }
+    }
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isGreaterThanOrEqualTo(START_MILLIS + 999_000 - 600_000);
+  }
+
+  @Test
+  void lastJumpOfADenseFeedCountsOnceTheClockHasAdvancedAsFar() {
+    long lastTime = addOrderedEvents(100, 1_000);
+    addEvent(lastTime + HOUR_MILLIS);
+
+    pauseFor(HOUR_MILLIS - 60_000);
+    assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+
+    pauseFor(60_000);
+    assertThat(sealedTime).isEqualTo(lastTime + HOUR_MILLIS - LATENESS_MILLIS);
+  }
+
+  @Test
+  void lastEventOfASparseFeedCountsAfterTheTimeout() {
+    long lastTime = addOrderedEvents(100, HOUR_MILLIS);
+
+    pauseFor(ConfirmedEventTime.VOTE_TIMEOUT.toMillis());
+
+    assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+  }
+
+  @Test
+  void jumpCountsIfASlowFeedContinuesAfterIt() {
+    long jumpTime = addOrderedEvents(100, 1_000) + 100 * HOUR_MILLIS;
+    addEvent(jumpTime);
+    pauseFor(60_000);
+    addEvent(jumpTime + 60_000);
+    pauseFor(1_000);
+
+    assertThat(sealedTime).isGreaterThanOrEqualTo(jumpTime - LATENESS_MILLIS);
+  }
+
+  @Test
+  void outlierThatOutlivesARestartDoesNotCountAfterAPause() {
+    eventTime = createEventTime(LATENESS_MILLIS, START_MILLIS);
+    eventTime.restoreJumpTime(nowMillis, nowMillis);
+
+    pauseFor(600_000);
+
+    assertThat(sealedTime).isEqualTo(START_MILLIS);
+  }
+
+  private static ConfirmedEventTime createEventTime(long latenessMillis, long sealedTime) {
+    return new ConfirmedEventTime(Duration.ofMillis(latenessMillis), sealedTime, 1);
+  }
+
+  /** Returns the last time. */
+  private long addOrderedEvents(int count, long intervalMillis) {
+    for (int index = 0; index < count; index++) {
+      addEvent(START_MILLIS + index * intervalMillis);
+      pauseFor(20);
+    }
+    return START_MILLIS + (count - 1) * intervalMillis;
+  }
+
+  private void addEvent(long time) {
+    BatchBuilder builder = new BatchBuilder(SCHEMA);
+    builder.addRow(List.of(time));
+    eventTime.addSavedTimes(
+        builder.build().getColumn(0),
+        1,
+        List.of(),
+        row -> ConfirmedEventTime.NO_WRITE_TIME,
+        nowMillis);
+  }
+
+  /** Seals as the timer of a producer does. */
+  private void pauseFor(long durationMillis) {
+    long endMillis = nowMillis + durationMillis;
+    do {
+      nowMillis = Math.min(endMillis, nowMillis + 1_000);
+      eventTime.endExpiredVotes(nowMillis, () -> true);
+      sealedTime = Math.max(sealedTime, eventTime.computeSealTime(nowMillis));
+    } while (nowMillis < endMillis);
+  }
+}
