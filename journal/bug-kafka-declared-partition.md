@@ -29,3 +29,15 @@ Take the case's pipeline file, with a finite `session_timeout`. `web` stays conn
 3. Every node has the same state at T in both runs, so B also delivers W without that record. Promises 2 and 4 forbid a second result, and promise 3 requires that the record is refused.
 
 A longer timeout only moves T. An import that stopped instead of writing dead letters would leave the same result. The runs differ only if the operator says so beforehand, with `session_timeout: never` or by starting the import.
+
+## The narrower rule, built
+
+An independent model-run test showed the loss again with default settings (`declared-kafka-partition-expires`: 600 of 600 records became dead letters). The proof above holds, so one of the two runs must
+suffer, and a default must not lose data. `UnstartedImports` now exempts a declared name that ends in a number and has never opened, unless only ordinary producers have opened names of its prefix.
+`producers: 120` with one dead server still closes its windows.
+
+**Cost.** With the servers `[east-0, west-0]`, one that has never connected holds the windows. The stall alarm names it, and a group's own `session_timeout` overrides the rule.
+
+**Wrong guess: every such name can wait.** A source that declares nothing has the producer `0`, and its users open other names. That lone `0` expires as before. So a single partition beside other producers must be declared together with them, or have a prefix.
+
+**Test.** `UnopenedMemberTest.staysWhileOnlyProducersOfOtherPrefixesHaveOpened`.

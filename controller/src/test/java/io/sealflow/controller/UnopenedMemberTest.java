@@ -46,6 +46,18 @@ class UnopenedMemberTest {
     assertThat(getStates()).containsExactly(State.EXPIRED, State.MEMBER);
   }
 
+  @Test
+  void staysWhileOnlyProducersOfOtherPrefixesHaveOpened() {
+    cluster.deploy(2, 10_000);
+    List.of("web-1", "web-2", "web-3").forEach(cluster::openProducer);
+    cluster.runForSeconds(60);
+    assertThat(getStates()).containsOnly(State.MEMBER);
+
+    cluster.openProducer("0");
+    cluster.runForSeconds(60);
+    assertThat(getStates()).startsWith(State.MEMBER, State.EXPIRED);
+  }
+
   private void openAndReserve(String name) {
     long sessionId = openWithoutTimeout(name).getSessionId();
     cluster.waitFor(

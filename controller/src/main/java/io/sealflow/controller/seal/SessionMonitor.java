@@ -130,7 +130,7 @@ public final class SessionMonitor {
     Predicate<ProducerEntry> isSilent = member -> member.lastContactNanos < nowNanos - silenceNanos;
     boolean isSelfSealing = source.getSource().isSelfSealing();
     boolean hasSilentMajority = !isSelfSealing && hasSilentMajority(source, isSilent, timeoutNanos);
-    Set<String> unstartedImports = findUnstartedImports(source, members);
+    Set<String> unstartedImports = UnstartedImports.findNames(metadata, source.getGroups(), members);
     for (ProducerEntry member : members) {
       boolean isPaused = hasSilentMajority || (isSelfSealing && lacksReportingQuorum(member));
       if (isPaused) {
@@ -170,31 +170,6 @@ public final class SessionMonitor {
             .toList();
     List<ProducerEntry> counted = established.isEmpty() ? candidates : established;
     return 2 * counted.stream().filter(isSilent).count() > counted.size();
-  }
-
-  /**
-   * An import waives the source's timeout for its whole group, because the imports of several
-   * topics start in turn. Returns the members of such groups that have never had a session.
-   */
-  private Set<String> findUnstartedImports(SourceProgress source, List<ProducerEntry> members) {
-    Set<String> importedNames = new HashSet<>();
-    Set<String> unopenedNames = new HashSet<>();
-    for (ProducerEntry member : members) {
-      ProducerRecord record = member.record;
-      ProducerGroup group = source.getGroups().findGroup(record);
-      if (group == null || group.sessionTimeoutMillis() != ProducerGroup.INHERITED) {
-        continue;
-      }
-      if (metadata.getWrittenLog(record.getLog()).epoch() == 0) {
-        unopenedNames.add(record.name());
-      } else if (!record.hasSessionTimeout()
-          && !importedNames.contains(record.name())
-          && ProducerInputs.getRecord(metadata, record.source(), record.name()).owner() != null) {
-        importedNames.addAll(group.members());
-      }
-    }
-    unopenedNames.retainAll(importedNames);
-    return unopenedNames;
   }
 
   /**
