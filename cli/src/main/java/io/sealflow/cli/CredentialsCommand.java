@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,7 +36,7 @@ final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       description =
-          "The holder, who owns its subscriptions. For a producer: SOURCE/PRODUCER, SOURCE/* or * (required).")
+          "The holder, who owns its subscriptions; for a consumer, a new one by default. For a producer: SOURCE/PRODUCER, SOURCE/* or * (required).")
   private @Nullable String name;
 
   @Option(
@@ -78,19 +79,24 @@ final class CredentialsCommand implements Callable<Integer> {
       throw new CommandException(
           ExitStatus.INVALID_INPUT, file + " already exists; choose another file with --output");
     }
+    String holderName = name != null ? name : createDefaultName(roleName);
     CertificateAuthority.issueCredential(
         cluster,
-        new Principal(
-            role, name != null ? name : getDefaultName(roleName, file), List.copyOf(sinks)),
+        new Principal(role, holderName, List.copyOf(sinks)),
         validity,
         ClusterRevocations.fetchForIssuer(cluster),
         file);
     spec.commandLine().getOut().println(file);
+    if (name == null && role == Principal.Role.CONSUMER) {
+      spec.commandLine()
+          .getErr()
+          .printf("To keep its subscriptions, renew this credential with --name %s%n", holderName);
+    }
     return ExitStatus.SUCCESS;
   }
 
-  /** Credentials of one name share their subscriptions, which a limited one must not by default. */
-  private String getDefaultName(String roleName, Path file) {
-    return sinks.isEmpty() ? roleName : file.getFileName() + ":" + String.join(",", sinks);
+  /** Consumers of one name can delete each other's subscriptions, so each gets its own. */
+  private String createDefaultName(String roleName) {
+    return role == Principal.Role.CONSUMER ? roleName + "-" + UUID.randomUUID() : roleName;
   }
 }

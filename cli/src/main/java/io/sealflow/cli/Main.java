@@ -42,10 +42,16 @@ public final class Main {
             .setExpandAtFiles(false)
             .setExecutionExceptionHandler(reporter)
             .setParameterExceptionHandler(reporter)
+            .setExecutionStrategy(Main::runCheckedCommand)
             .execute(arguments);
     output.flush();
     error.flush();
     return exitStatus;
+  }
+
+  private static int runCheckedCommand(CommandLine.ParseResult result) {
+    ArgumentChecks.checkArguments(result);
+    return new CommandLine.RunLast().execute(result);
   }
 
   /** An inherited provider would be called at every start, and this one reads all jars. */

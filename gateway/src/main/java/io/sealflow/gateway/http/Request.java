@@ -115,7 +115,7 @@ final class Request {
         throw new IllegalArgumentException(
             "unknown parameter '" + parts[0] + "'; the parameters are " + knownNames);
       }
-      parameters.put(parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "");
+      parameters.put(parts[0], parts.length == 2 ? PercentEncoding.decodeParameter(parts[1]) : "");
     }
   }
 
