@@ -33,7 +33,8 @@ class ArgumentChecksTest {
   @ParameterizedTest
   @ValueSource(strings = {"credentials --role consumer --sink ,", "cluster stop --node ,,"})
   void emptyListDoesNotSelectEverything(String command) {
-    assertThat(runCommand(ExitStatus.USAGE, command)).containsPattern("list of --\\w+ has no value");
+    assertThat(runCommand(ExitStatus.USAGE, command))
+        .containsPattern("list of --\\w+ has no value");
   }
 
   @ParameterizedTest

@@ -97,6 +97,8 @@ final class NodeHttpServer {
       return new Response(404, "this node is no gateway\n");
     } else if (isMetrics && !principal.canReadStatus()) {
       return new Response(403, principal + " may not read " + METRICS_PATH + "\n");
+    } else if (isMetrics && !guard.areRevocationsKnown()) {
+      return new Response(503, "the node has not learned yet which credentials are revoked\n");
     } else if (!exchange.getMethod().equals("GET")) {
       return new Response(405, path + " accepts only GET\n");
     }

@@ -176,9 +176,7 @@ public final class NodeServer {
             SoftwareRelease.CURRENT,
             directory.findFeatureLevel().orElseThrow(),
             directory::storeFeatureLevel);
-    NettyNetwork network =
-        NettyNetwork.listen(loop, cluster, node, credential, guard.getRevocations(), level);
-    network.setMismatchListener(reason -> haltProcess(new ClusterException(reason)));
+    NettyNetwork network = openNetwork(credential, guard, level);
     ExecutorService backgroundThreads =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("background-", 0).daemon().factory());
@@ -230,6 +228,21 @@ public final class NodeServer {
         });
   }
 
+  private NettyNetwork openNetwork(
+      Credential credential, CredentialGuard guard, FeatureLevel level) {
+    NettyNetwork network =
+        NettyNetwork.listen(
+            loop,
+            cluster,
+            node,
+            credential,
+            guard.getRevocations(),
+            guard::areRevocationsKnown,
+            level);
+    network.setMismatchListener(reason -> haltProcess(new ClusterException(reason)));
+    return network;
+  }
+
   private @Nullable ArchiveConfiguration openArchive() {
     ArchiveSettings archive = settings.archive();
     return archive == null
@@ -245,7 +258,8 @@ public final class NodeServer {
             ? new GatewayHandler(
                 () -> SealflowClient.connect(cluster, credential, List.of(node.id())),
                 bundle -> Bundles.analyze(LegacyBundles.addMissingPlan(bundle)),
-                guard::findRefusal)
+                guard::findRefusal,
+                guard::areRevocationsCurrent)
             : null;
     var _ =
         new NodeHttpServer(guard, loop, metrics, this::isReady, gateway)

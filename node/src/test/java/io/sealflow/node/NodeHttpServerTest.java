@@ -8,10 +8,12 @@ import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.node.security.CredentialGuard;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -45,6 +47,11 @@ class NodeHttpServerTest {
     NodeSpec node = Simulation.createNodeSpec(1, NodeRole.WORKER);
     cluster = new ClusterFile(directory.resolve("cluster.yaml"), List.of(node), Map.of());
     CertificateAuthority.createClusterCredentials(cluster);
+    RevocationFiles.writeFile(directory.resolve(RevocationFiles.FILE_NAME), Revocations.NONE);
+    listen(node);
+  }
+
+  private void listen(NodeSpec node) throws IOException {
     NodeMetrics metrics = new NodeMetrics();
     metrics.addCollector(
         samples -> {
@@ -84,6 +91,23 @@ class NodeHttpServerTest {
         .contains(
             "# TYPE rows_total counter\nrows_total{sink=\"a\\\"b\"} 12\nrows_total{sink=\"c\"} 3\n")
         .contains("process_cpu_seconds_total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesNoMetricsBeforeItKnowsTheRevocations(boolean isFileDamaged) throws Exception {
+    server.close();
+    Path file = directory.resolve(RevocationFiles.FILE_NAME);
+    byte[] bytes = Files.readAllBytes(file);
+    Files.delete(file);
+    if (isFileDamaged) {
+      bytes[bytes.length - 1] ^= 1;
+      Files.write(file, bytes);
+    }
+    listen(cluster.nodes().getFirst());
+
+    assertThat(sendGet(createContext(Principal.Role.CONSUMER), "/metrics").statusCode())
+        .isEqualTo(503);
   }
 
   @Test

@@ -106,6 +106,31 @@ class CredentialLifecycleTest {
   }
 
   @Test
+  void gatewayThatHasMissedARevocationServesNobodyUntilItHasJoined() throws Exception {
+    Path readerFile = issueCredential("consumer", "reader");
+    pipeline.cluster.kill(gateway.id());
+    runCommand(0, "revoke", readerFile);
+    Files.delete(directory.resolve("credentials/revocations"));
+    List<NodeSpec> otherNodes = new ArrayList<>(pipeline.cluster.getNodes());
+    otherNodes.remove(gateway);
+    otherNodes.forEach(node -> pipeline.cluster.pause(node.id()));
+    pipeline.cluster.restart(gateway.id());
+    GatewayClient reader = new GatewayClient(gateway, readerFile);
+    waitUntil("the gateway listens", () -> isListening(reader));
+
+    assertThat(reader.get("/v1/sinks/events").body()).contains("has not joined the cluster");
+
+    otherNodes.forEach(node -> pipeline.cluster.resume(node.id()));
+    waitUntil(
+        "the gateway refuses the credential",
+        () -> {
+          int status = reader.get("/v1/sinks/events").status();
+          assertThat(status).isIn(403, 503);
+          return status == 403;
+        });
+  }
+
+  @Test
   void revocationByNameOnAnotherMachineCoversALaterClockButNotTheNextCredential(
       @TempDir Path remoteDirectory) throws Exception {
     Files.createDirectory(remoteDirectory.resolve("credentials"));
@@ -255,6 +280,14 @@ class CredentialLifecycleTest {
   private boolean isRefusedAsRevoked(Path file) throws InterruptedException {
     try {
       return new GatewayClient(gateway, file).get("/health").body().contains("has been revoked");
+    } catch (IOException notListeningYet) {
+      return false;
+    }
+  }
+
+  private static boolean isListening(GatewayClient client) throws InterruptedException {
+    try {
+      return client.get("/health/live").status() == 200;
     } catch (IOException notListeningYet) {
       return false;
     }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
+import io.sealflow.client.LookupAnswer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.client.SinkTable;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.seal.KeyRange;
@@ -27,8 +29,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import io.sealflow.client.SinkTable;
-import io.sealflow.client.LookupAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** Continues the producers and consumers of a {@link ReleasedCluster}. */

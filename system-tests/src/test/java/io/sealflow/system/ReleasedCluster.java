@@ -3,6 +3,7 @@ package io.sealflow.system;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sealflow.node.LoopbackPorts;
+import io.sealflow.node.RestoreRequest;
 import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.transport.ClusterFile;
@@ -32,7 +33,6 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.jspecify.annotations.Nullable;
-import io.sealflow.node.RestoreRequest;
 
 /** A copy of a cluster that {@code released-data/record} has recorded with an earlier release. */
 record ReleasedCluster(Path clusterFile, Fixture fixture) {

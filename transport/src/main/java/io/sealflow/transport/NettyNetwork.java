@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -68,6 +69,7 @@ public final class NettyNetwork implements Network {
   private final List<X509Certificate> localChain;
   private final Set<Integer> refusingNodeIds = new HashSet<>();
   private final FeatureLevel level;
+  private BooleanSupplier areRevocationsKnown = () -> true;
   private final Set<String> loggedMismatches = new HashSet<>();
   private Consumer<String> mismatchListener = reason -> {};
   private Consumer<String> refusalListener = reason -> {};
@@ -112,16 +114,27 @@ public final class NettyNetwork implements Network {
   public static NettyNetwork listen(
       NettyEventLoop loop, ClusterFile cluster, NodeSpec node, Credential credential) {
     return listen(
-        loop, cluster, node, credential, Revocations.NONE, FeatureLevel.createTransient());
+        loop,
+        cluster,
+        node,
+        credential,
+        Revocations.NONE,
+        () -> true,
+        FeatureLevel.createTransient());
   }
 
-  /** As the other {@code listen}, refusing {@code revocations} from the first connection on. */
+  /**
+   * As the other {@code listen}, refusing {@code revocations} from the first connection on.
+   *
+   * @param areRevocationsKnown while it is false, only messages of a node credential are handled
+   */
   public static NettyNetwork listen(
       NettyEventLoop loop,
       ClusterFile cluster,
       NodeSpec node,
       Credential credential,
       Revocations revocations,
+      BooleanSupplier areRevocationsKnown,
       FeatureLevel level) {
     if (credential.getPrincipal().role() != Principal.Role.NODE) {
       throw new IllegalArgumentException(
@@ -129,6 +142,7 @@ public final class NettyNetwork implements Network {
     }
     NettyNetwork network = new NettyNetwork(loop, cluster, node.id(), credential, level);
     network.setRevocations(revocations);
+    network.areRevocationsKnown = areRevocationsKnown;
     String host = cluster.getListenHost(node);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -431,6 +445,10 @@ public final class NettyNetwork implements Network {
       if (principal.role() != Principal.Role.NODE && !maySend(principal, message.getClass())) {
         throw new WireFormatException(
             principal + " may not send " + message.getClass().getSimpleName());
+      }
+      if (principal.role() != Principal.Role.NODE && !areRevocationsKnown.getAsBoolean()) {
+        // The client repeats its message.
+        continue;
       }
       if (frame.getRevision() > level.get()) {
         if (sender.getNodeId() == Peer.CLIENT_NODE_ID || principal.role() != Principal.Role.NODE) {

@@ -62,6 +62,11 @@ public final class RevocationFiles {
     return cluster.getCredentialFile("node").resolveSibling(FILE_NAME);
   }
 
+  /** Returns false for an absent or damaged file. */
+  public static boolean isIntact(Path file) throws IOException {
+    return Files.exists(file) && FORMAT.decode(Files.readAllBytes(file), file.toString()) != null;
+  }
+
   /** An absent or damaged file counts as empty. */
   public static Revocations readFile(Path file) throws IOException {
     StoredRevocations stored =

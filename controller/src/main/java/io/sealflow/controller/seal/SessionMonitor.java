@@ -8,13 +8,10 @@ import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PendingResend;
-import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerRecord;
-import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -130,7 +127,8 @@ public final class SessionMonitor {
     Predicate<ProducerEntry> isSilent = member -> member.lastContactNanos < nowNanos - silenceNanos;
     boolean isSelfSealing = source.getSource().isSelfSealing();
     boolean hasSilentMajority = !isSelfSealing && hasSilentMajority(source, isSilent, timeoutNanos);
-    Set<String> unstartedImports = UnstartedImports.findNames(metadata, source.getGroups(), members);
+    Set<String> unstartedImports =
+        UnstartedImports.findNames(metadata, source.getGroups(), members);
     for (ProducerEntry member : members) {
       boolean isPaused = hasSilentMajority || (isSelfSealing && lacksReportingQuorum(member));
       if (isPaused) {

@@ -7,8 +7,6 @@ import io.sealflow.gateway.server.HttpServer;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.transport.Credential;
 import java.io.IOException;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -54,6 +53,7 @@ public final class GatewayHandler implements HttpServer.Handler {
   private final Supplier<SealflowClient> connector;
   private final Function<Bundle, Analysis> analyzer;
   private final Function<SSLSession, @Nullable String> refusalFinder;
+  private final BooleanSupplier areRevocationsCurrent;
 
   // Separate, so that reads that wait for records cannot block the writes that cause them.
   private final Semaphore readPermits = new Semaphore(MAX_ACTIVE_REQUESTS, true);
@@ -84,11 +84,14 @@ public final class GatewayHandler implements HttpServer.Handler {
    * Calls {@code connector} at the first request, and again if it has thrown.
    *
    * @param refusalFinder returns why the caller's credential is no longer accepted, or null
+   * @param areRevocationsCurrent whether {@code refusalFinder} knows all that preceded this process
    */
   public GatewayHandler(
       Supplier<SealflowClient> connector,
       Function<Bundle, Analysis> analyzer,
-      Function<SSLSession, @Nullable String> refusalFinder) {
+      Function<SSLSession, @Nullable String> refusalFinder,
+      BooleanSupplier areRevocationsCurrent) {
+    this.areRevocationsCurrent = areRevocationsCurrent;
     this.refusalFinder = refusalFinder;
     this.connector = connector;
     this.analyzer = analyzer;
@@ -105,6 +108,10 @@ public final class GatewayHandler implements HttpServer.Handler {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
         request.receiveBody(uploadMemory);
+        if (!areRevocationsCurrent.getAsBoolean()) {
+          throw new HttpFailure(
+              503, "UNAVAILABLE", "the gateway has not joined the cluster; repeat the request");
+        }
         // A lookup needs little memory, and must not queue behind reads that wait for records.
         if (!LOOKUP_PATH.matcher(exchange.getUri().getRawPath()).matches()) {
           request.acquirePermit(permits);
@@ -150,11 +157,7 @@ public final class GatewayHandler implements HttpServer.Handler {
   }
 
   private static String decodeSegment(Matcher path, int group) {
-    return group > path.groupCount() ? "" : decodeText(path.group(group));
-  }
-
-  private static String decodeText(String segment) {
-    return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+    return group > path.groupCount() ? "" : PercentEncoding.decodePathSegment(path.group(group));
   }
 
   /**
@@ -163,7 +166,7 @@ public final class GatewayHandler implements HttpServer.Handler {
   private static List<@Nullable String> decodeKey(Request request) {
     return Arrays.stream(request.getRawPath().split("/", -1))
         .skip(KEYS_SEGMENT_COUNT)
-        .<@Nullable String>map(GatewayHandler::decodeText)
+        .<@Nullable String>map(PercentEncoding::decodePathSegment)
         .toList();
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.protocol.control.AdminRequests;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Revocations;
 import io.sealflow.transport.ClusterFile;
@@ -13,7 +14,6 @@ import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Enforces revocations on one node. It keeps them in a file, because a node that restarts answers
- * before it has the metadata.
+ * before it has the metadata. Without that file, it serves no client until then.
  */
 public final class CredentialGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CredentialGuard.class);
@@ -46,12 +46,15 @@ public final class CredentialGuard {
   private final Credential credential;
   private final Path file;
   private volatile Revocations revocations;
+  private final boolean hadIntactFile;
   private volatile List<X509Certificate> serverChain;
+  private volatile boolean areRevocationsCurrent;
 
   public CredentialGuard(ClusterFile cluster, Credential credential, Path dataDirectory)
       throws IOException {
     this.credential = credential;
     file = dataDirectory.resolve(RevocationFiles.FILE_NAME);
+    hadIntactFile = RevocationFiles.isIntact(file);
     revocations =
         RevocationFiles.readFile(file)
             .union(RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
@@ -67,6 +70,16 @@ public final class CredentialGuard {
     return revocations;
   }
 
+  /** Returns whether this process has all revocations that preceded its start. For any thread. */
+  public boolean areRevocationsCurrent() {
+    return areRevocationsCurrent;
+  }
+
+  /** Returns whether this process or an earlier one has learned the revocations. For any thread. */
+  public boolean areRevocationsKnown() {
+    return hadIntactFile || areRevocationsCurrent;
+  }
+
   /** Follows {@code metadata}; called on the event loop. */
   public void start(
       NodeContext context,
@@ -80,6 +93,10 @@ public final class CredentialGuard {
           }
           if (change.affects(RecordKey.Kind.CLUSTER_IDENTITY)) {
             reportStoredRevocations(Revocations.getRecord(metadata), controllers);
+          }
+          if (!areRevocationsCurrent && hasRegistration(metadata, context)) {
+            addRevocations(Revocations.getRecord(metadata), network);
+            areRevocationsCurrent = true;
           }
         });
     context
@@ -109,6 +126,12 @@ public final class CredentialGuard {
     }
   }
 
+  /** Metadata that has the registration of this process is newer than its start. */
+  private static boolean hasRegistration(ClusterMetadata metadata, NodeContext context) {
+    NodeRecord node = metadata.getNode(context.node().id());
+    return node != null && node.incarnation() == context.incarnation();
+  }
+
   /** Restored controllers lack the revocations that followed their backup. */
   private void reportStoredRevocations(Revocations committed, ControllerClient controllers) {
     if (!committed.union(revocations).equals(committed)) {
@@ -128,7 +151,8 @@ public final class CredentialGuard {
     try {
       RevocationFiles.writeFile(file, revocations);
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      // The next process is then like one that was down during the revocation.
+      LOGGER.warn("Cannot store the revocations in {}: {}", file, exception.toString());
     }
   }
 

@@ -17,6 +17,7 @@ import io.sealflow.transport.ClusterException;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
 import io.sealflow.transport.CredentialPolicy;
+import io.sealflow.transport.FeatureLevel;
 import io.sealflow.transport.NettyEventLoop;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.transport.RevocationFiles;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +91,28 @@ class TransportSecurityTest {
         });
 
     assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
+    assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
+  }
+
+  @Test
+  void deliversNoMessageOfAClientBeforeTheRevocationsAreKnown() throws Exception {
+    ClusterFile cluster = createCluster("a", false);
+    AtomicBoolean areKnown = new AtomicBoolean();
+    NettyNetwork server =
+        NettyNetwork.listen(
+            serverLoop,
+            cluster,
+            cluster.nodes().getFirst(),
+            Credential.read(cluster.getCredentialFile("node")),
+            Revocations.NONE,
+            () -> areKnown.getAndSet(true),
+            FeatureLevel.createTransient());
+    serverLoop.execute(() -> server.setHandler(Poll.class, (_, poll) -> received.add(poll)));
+    NettyNetwork client = connect(cluster, new Principal(Principal.Role.ADMIN, "former"));
+
+    send(client, new Poll(List.of(), List.of(), 1));
+    send(client, POLL);
+
     assertThat(received.poll(60, SECONDS)).isEqualTo(POLL);
   }
 
