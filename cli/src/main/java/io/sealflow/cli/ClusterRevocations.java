@@ -1,5 +1,6 @@
 package io.sealflow.cli;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.security.CertificateAuthority;
 import io.sealflow.protocol.metadata.Revocations;
@@ -10,6 +11,9 @@ import io.sealflow.transport.RevocationFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.LoggerFactory;
 
 /** Reads the controllers' revocations, which include those of commands on other machines. */
@@ -24,6 +28,21 @@ final class ClusterRevocations {
       throws IOException {
     return callControllers(cluster, credential, CALL_TIMEOUT)
         .union(RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster)));
+  }
+
+  /** Gives restored controllers the revocations beside the credentials, which no node may have. */
+  static void reportStoredRevocations(ClusterFile cluster, AdminClient admin)
+      throws InterruptedException {
+    try {
+      Revocations stored =
+          RevocationFiles.readFile(RevocationFiles.getFileBesideCredentials(cluster));
+      if (!stored.equals(Revocations.NONE)) {
+        admin.revokeCredentials(stored).get(ISSUER_CALL_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      }
+    } catch (IOException | ExecutionException | TimeoutException failure) {
+      LoggerFactory.getLogger(ClusterRevocations.class)
+          .warn("The controllers may lack this machine's revocations: {}", failure.toString());
+    }
   }
 
   /** Credentials are also issued while the cluster is down, so a failure is only a warning. */

@@ -81,6 +81,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
     try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
       health = queryHealth(new HealthCheck(client));
       archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
+      if (health.status() != null && credential.getPrincipal().hasRole(Principal.Role.ADMIN)) {
+        ClusterRevocations.reportStoredRevocations(cluster, client.getAdminClient());
+      }
     }
     output.printf(ROW_FORMAT, "NODE", "ZONE", "ADDRESS", "STATE", "SHARDS", "SEGMENTS", "ROLES");
     health.nodes().forEach(node -> printNode(output, node));

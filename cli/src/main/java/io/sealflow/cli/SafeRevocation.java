@@ -1,5 +1,8 @@
 package io.sealflow.cli;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.health.HealthCheck;
 import io.sealflow.protocol.control.ClusterStatus;
@@ -11,12 +14,16 @@ import io.sealflow.transport.CredentialPolicy;
 import io.sealflow.transport.NettyNetwork;
 import io.sealflow.transport.RevocationFiles;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Revokes credentials unless that would cut off a live node or the administrator. */
 final class SafeRevocation {
+  private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(1);
+
   private SafeRevocation() {}
 
   /**
@@ -37,7 +44,25 @@ final class SafeRevocation {
       client.getAdminClient().revokeCredentials(revocations).join();
       RevocationFiles.addBesideCredentials(
           cluster, client.getAdminClient().getRevocations(ClusterRevocations.CALL_TIMEOUT).join());
+      awaitBackup(client.getAdminClient());
       return client.submit(((NettyNetwork) client.getNetwork())::getPeerChains).join();
+    }
+  }
+
+  /** A restore on machines without the file of revocations has only those of its restore point. */
+  private static void awaitBackup(AdminClient admin) {
+    if (admin.getArchiveStatus(ClusterRevocations.CALL_TIMEOUT).join().url() == null
+        || admin.getStatus().join().deployment() == null) {
+      return;
+    }
+    try {
+      ArchiveReports.awaitRestorePoint(admin, BACKUP_TIMEOUT);
+    } catch (CommandException | CompletionException failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      throw new CommandException(
+          ExitStatus.CLUSTER_FAILURE,
+          "the revocation is in effect, but a restore would undo it. Repeat this command once the archive works: "
+              + requireNonNull(cause).getMessage());
     }
   }
 

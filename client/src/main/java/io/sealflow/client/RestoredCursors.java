@@ -9,25 +9,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a cursor from before a restore lies within the restore point. */
 final class RestoredCursors {
   private RestoredCursors() {}
 
   /**
-   * Returns {@code cursor} within the logs that each of {@code restores} has kept. Throws
-   * INVALID_CURSOR if it has passed a record that one of them has lost.
+   * Checks the cursor of a consumer or a lookup. Throws INVALID_CURSOR if it is of another sink, or
+   * has passed a record that a restore has lost.
+   *
+   * @return null if {@code metadata} has no restore since the cursor, and otherwise the cursor
+   *     within the logs that each restore has kept, in the latest history
    */
-  static Cursor requireRestored(
-      ClusterMetadata metadata, List<ArchiveRestore> restores, SinkLogs sink, Cursor cursor) {
+  static @Nullable Cursor validateCursor(ClusterMetadata metadata, SinkLogs sink, Cursor cursor) {
+    if (cursor.getSinkId() != sink.id()) {
+      throw sink.createForeignCursorError(cursor);
+    }
+    List<ArchiveRestore> restores = ArchiveRestore.listSince(metadata, cursor.getHistory());
+    if (restores.isEmpty()) {
+      return null;
+    }
     Cursor restored = cursor;
     for (ArchiveRestore restore : restores) {
       restored = limitCursor(restore, sink, restored);
     }
-    if (!hasPassedRecords(cursor, restored)) {
-      return restored;
-    }
     Cursor offered = restored.withHistory(HistoryPosition.getLatest(metadata));
+    if (!hasPassedRecords(cursor, restored)) {
+      return offered;
+    }
     throw new ConsumerException(
         ConsumerException.Code.INVALID_CURSOR,
         ("the cursor %s of the sink '%s' is beyond the restore point of %s, from which the cluster"

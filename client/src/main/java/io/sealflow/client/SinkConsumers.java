@@ -277,15 +277,11 @@ public final class SinkConsumers {
   private CompletableFuture<Cursor> validateCursor(
       ConsumerOptions options, Cursor cursor, boolean isCommitted) {
     SinkLogs logs = resolveSink(options);
-    if (cursor.getSinkId() != logs.id()) {
-      return CompletableFuture.failedFuture(logs.createForeignCursorError(cursor));
+    Cursor restored = RestoredCursors.validateCursor(metadata, logs, cursor);
+    if (restored != null) {
+      return compareSuffixes(options, restored);
     }
     HistoryPosition history = cursor.getHistory();
-    List<ArchiveRestore> restores = ArchiveRestore.listSince(metadata, history);
-    if (!restores.isEmpty()) {
-      return compareSuffixes(
-          options, RestoredCursors.requireRestored(metadata, restores, logs, cursor));
-    }
     boolean isKnown =
         history.equals(HistoryPosition.UNKNOWN)
             ? isCommitted
@@ -310,7 +306,8 @@ public final class SinkConsumers {
   /** The logs of a cursor were added before its history position. */
   private boolean hasLogsOf(ConsumerOptions options, Cursor cursor) {
     return cursor.getHistory().equals(HistoryPosition.UNKNOWN)
-        || cursor.getHistory().isContainedIn(metadata)
+        || (cursor.getHistory().isContainedIn(metadata)
+            && metadata.getVersion() >= cursor.getHistory().version())
         || resolveSink(options)
                 .inVersion(metadata.getVersions(), cursor.getPipelineVersion())
                 .logs()

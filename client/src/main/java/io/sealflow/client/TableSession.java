@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -122,11 +123,12 @@ final class TableSession {
   }
 
   /** Returns null until the metadata has the logs of {@code cursor}. */
-  private @Nullable TablePosition findPosition(Cursor cursor) {
+  private @Nullable TablePosition findPosition(Cursor requested) {
     ClusterMetadata metadata = client.getMetadata();
-    if (cursor.getSinkId() != logs.id()) {
-      throw logs.createForeignCursorError(cursor);
-    } else if (cursor.getHistory().hasDiverged(metadata)) {
+    Cursor cursor =
+        Objects.requireNonNullElse(
+            RestoredCursors.validateCursor(metadata, logs, requested), requested);
+    if (cursor.getHistory().hasDiverged(metadata)) {
       throw logs.createLostHistoryError(cursor);
     }
     int version = cursor.getPipelineVersion();

@@ -65,7 +65,9 @@ class AutoSealAfterRestoreTest {
     for (String member : List.of("0", "1", "2")) {
       waitFor(openProducer(member).send(List.of(getClockMillis(), 1L, 1L)));
     }
-    simulation.runFor(IDLE_TIME);
+    long resendMillis = getClockMillis();
+    simulation.runUntil(
+        () -> cluster.getMetadata().getClosure(0).region().getMinTime() > resendMillis, TIMEOUT);
 
     assertSealsAutomatically(openProducer("new"));
   }

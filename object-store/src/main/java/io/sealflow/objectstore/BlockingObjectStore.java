@@ -7,28 +7,23 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
-/** Runs the blocking operations of a subclass on a pool of threads, which exit while idle. */
+/** Runs the blocking operations of a subclass in an {@link OperationPool}. */
 abstract class BlockingObjectStore implements ObjectStore {
-  /** One S3 connection transfers about 80 MB/s, so these can fill a link of 10 Gbit/s. */
-  private static final int THREAD_COUNT = 16;
 
   private final String url;
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          THREAD_COUNT,
-          THREAD_COUNT,
-          1,
-          TimeUnit.MINUTES,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("object-store-", 0).factory());
+  private final OperationPool operations;
 
-  BlockingObjectStore(String url) {
+  BlockingObjectStore(String url, Thread.Builder threads) {
     this.url = url;
-    threads.allowCoreThreadTimeOut(true);
+    operations =
+        new OperationPool(
+            threads.name("object-store-", 0).factory(), IDLE_TIMEOUT, System::nanoTime);
+  }
+
+  /** Restarts the idle timeout of the operation that the calling thread runs. */
+  final void recordProgress() {
+    operations.recordProgress();
   }
 
   /** Returns false if {@code isExclusive} is set and the key exists. */
@@ -108,20 +103,18 @@ abstract class BlockingObjectStore implements ObjectStore {
 
   @Override
   public void close() {
-    threads.shutdownNow();
+    operations.close();
   }
 
   private <T> CompletableFuture<T> submit(String operation, String key, Callable<T> task) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return task.call();
-          } catch (ObjectStoreException failure) {
-            throw failure;
-          } catch (Exception failure) {
-            throw convertFailure(operation, key, failure);
-          }
-        },
-        threads);
+    return operations
+        .submitTask(task)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof Exception exception
+                            && !(failure instanceof ObjectStoreException)
+                        ? convertFailure(operation, key, exception)
+                        : failure));
   }
 }

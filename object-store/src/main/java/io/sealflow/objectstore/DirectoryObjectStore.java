@@ -45,8 +45,13 @@ final class DirectoryObjectStore extends BlockingObjectStore {
   private final Set<Path> durableDirectories = ConcurrentHashMap.newKeySet();
 
   DirectoryObjectStore(String url, Path root) {
-    super(url);
+    super(url, Thread.ofPlatform().daemon());
     this.root = root;
+  }
+
+  @Override
+  public boolean canBeUnmounted() {
+    return true;
   }
 
   @Override
@@ -88,6 +93,7 @@ final class DirectoryObjectStore extends BlockingObjectStore {
         if (channel.read(bytes, offset + bytes.position()) < 0) {
           throw ObjectStoreException.ofShortObject(this, key, offset + bytes.capacity());
         }
+        recordProgress();
       }
       return bytes.flip();
     } catch (NoSuchFileException missing) {
@@ -129,6 +135,7 @@ final class DirectoryObjectStore extends BlockingObjectStore {
       throws IOException {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(root.resolve(directoryKey))) {
       for (Path path : paths) {
+        recordProgress();
         String key = directoryKey + path.getFileName();
         if (key.startsWith(prefix) && KEY_PATTERN.matcher(key).matches()) {
           collectPath(path, key, prefix, objects);
@@ -179,13 +186,14 @@ final class DirectoryObjectStore extends BlockingObjectStore {
     }
   }
 
-  private static void writeFile(Path file, ByteBuffer contents) throws IOException {
+  private void writeFile(Path file, ByteBuffer contents) throws IOException {
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
       int position = 0;
       while (position < contents.limit()) {
         int length = Math.min(MAX_TRANSFER_BYTES, contents.limit() - position);
         position += channel.write(contents.slice(position, length));
+        recordProgress();
       }
       channel.force(true);
     }

@@ -37,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3ObjectStore extends BlockingObjectStore {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  private static final int READ_BYTES = 64 << 10;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final String bucket;
@@ -48,10 +49,16 @@ final class S3ObjectStore extends BlockingObjectStore {
 
   /** {@code prefix} is empty, or has no slash at either end. */
   S3ObjectStore(String bucket, String prefix, S3Settings settings) {
-    super("s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix));
+    // No timeout of the SDK applies to a write. Interrupting a virtual thread closes its socket.
+    super("s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix), Thread.ofVirtual());
     this.bucket = bucket;
     keyPrefix = prefix.isEmpty() ? "" : prefix + "/";
     this.settings = settings;
+  }
+
+  @Override
+  public boolean canBeUnmounted() {
+    return false;
   }
 
   @Override
@@ -68,7 +75,7 @@ final class S3ObjectStore extends BlockingObjectStore {
     }
     RequestBody body =
         RequestBody.fromContentProvider(
-            () -> new ByteBufferStream(contents.slice()),
+            () -> new ByteBufferStream(contents.slice(), this::recordProgress),
             contents.remaining(),
             "application/octet-stream");
     try {
@@ -110,8 +117,12 @@ final class S3ObjectStore extends BlockingObjectStore {
   List<ObjectInfo> listObjects(String prefix) {
     return getClient()
         .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix + prefix))
-        .contents()
         .stream()
+        .flatMap(
+            page -> {
+              recordProgress();
+              return page.contents().stream();
+            })
         .map(
             object ->
                 new ObjectInfo(
@@ -162,8 +173,12 @@ final class S3ObjectStore extends BlockingObjectStore {
             request,
             (response, body) -> {
               byte[] bytes = new byte[Math.toIntExact(response.contentLength())];
-              if (body.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-                throw new EOFException("the response ended before " + bytes.length + " bytes");
+              for (int position = 0; position < bytes.length; position += READ_BYTES) {
+                int length = Math.min(READ_BYTES, bytes.length - position);
+                if (body.readNBytes(bytes, position, length) < length) {
+                  throw new EOFException("the response ended before " + bytes.length + " bytes");
+                }
+                recordProgress();
               }
               return ByteBuffer.wrap(bytes);
             });

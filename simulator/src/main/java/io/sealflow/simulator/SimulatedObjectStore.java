@@ -25,7 +25,10 @@ public final class SimulatedObjectStore implements ObjectStore {
   private long minLatencyNanos = 1_000_000;
   private long maxLatencyNanos = 20_000_000;
   private double failureProbability;
+  private double stallProbability;
   private boolean isReachable = true;
+  private boolean isImmediate;
+  private Runnable changeListener = () -> {};
 
   public SimulatedObjectStore(Simulation simulation) {
     this.simulation = simulation;
@@ -46,9 +49,32 @@ public final class SimulatedObjectStore implements ObjectStore {
     failureProbability = probability;
   }
 
+  /**
+   * Sets the probability that an operation never gets a response, and fails only at {@link
+   * #IDLE_TIMEOUT}. Half of those take effect, up to twice that timeout after their start.
+   */
+  public void setStallProbability(double probability) {
+    stallProbability = probability;
+  }
+
   /** While the store is unreachable, each new operation fails without an effect. */
   public void setReachable(boolean isReachable) {
     this.isReachable = isReachable;
+  }
+
+  /** Sets the listener that runs after each write and each deletion by an operation. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
+  /** Returns the result of {@code operations}, which run without a delay or a fault. */
+  public <T> T runImmediately(Supplier<CompletableFuture<T>> operations) {
+    isImmediate = true;
+    try {
+      return operations.get().join();
+    } finally {
+      isImmediate = false;
+    }
   }
 
   /** Lists the objects whose keys start with {@code prefix}, without a delay or a fault. */
@@ -81,6 +107,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public String getUrl() {
     return "simulated://archive";
+  }
+
+  @Override
+  public boolean canBeUnmounted() {
+    return false;
   }
 
   @Override
@@ -132,14 +163,27 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public CompletableFuture<Void> delete(String key) {
     ObjectStore.checkKey(key);
-    return submit("delete", key, () -> objects.remove(key) != null).thenAccept(ignored -> {});
+    return submit("delete", key, () -> deleteObject(key)).thenAccept(ignored -> {});
   }
 
   @Override
   public void close() {}
 
   private <T> CompletableFuture<T> submit(String operation, String key, Supplier<T> effect) {
+    if (isImmediate) {
+      return CompletableFuture.supplyAsync(effect, Runnable::run);
+    }
     CompletableFuture<T> result = new CompletableFuture<>();
+    if (isReachable && stallProbability > 0 && random.nextDouble() < stallProbability) {
+      var timeout = ObjectStoreException.ofFailure(this, operation, key, "injected stall", null);
+      simulation.schedule(IDLE_TIMEOUT, () -> result.completeExceptionally(timeout));
+      if (random.nextBoolean()) {
+        simulation.schedule(
+            Duration.ofNanos(random.nextLong(2 * IDLE_TIMEOUT.toNanos())),
+            () -> applyEffect(effect, new CompletableFuture<>()));
+      }
+      return result;
+    }
     boolean fails = !isReachable || random.nextDouble() < failureProbability;
     if (fails) {
       var failure = ObjectStoreException.ofFailure(this, operation, key, "injected fault", null);
@@ -168,6 +212,13 @@ public final class SimulatedObjectStore implements ObjectStore {
   private boolean storeObject(String key, byte[] bytes) {
     long nowMillis = Simulation.START_WALL_CLOCK_MILLIS + simulation.getElapsedNanos() / 1_000_000;
     objects.put(key, new StoredObject(bytes, nowMillis));
+    changeListener.run();
+    return true;
+  }
+
+  private boolean deleteObject(String key) {
+    removeObject(key);
+    changeListener.run();
     return true;
   }
 

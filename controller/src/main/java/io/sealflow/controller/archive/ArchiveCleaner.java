@@ -12,12 +12,11 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One pass that deletes the objects which no retained restore point names, and finds those that are
- * named but missing. It runs beside later uploads, whose ids it does not touch.
+ * One pass that deletes the objects which no retained restore point names. It runs beside later
+ * uploads, whose ids it does not touch.
  */
 final class ArchiveCleaner {
   private static final int CONCURRENT_DELETION_COUNT = 8;
@@ -27,12 +26,11 @@ final class ArchiveCleaner {
   private final UploadId firstRunningId;
   private final Set<String> namedKeys = new HashSet<>();
   private final Set<String> livePrefixes = new HashSet<>();
-  private final Set<String> missingKeys = new TreeSet<>();
 
   /**
    * Prepares a pass.
    *
-   * @param points those to retain, the latest last
+   * @param points those to retain. The last is the one that has just been published
    * @param checkpointKeys further objects that a later restore point may name
    */
   ArchiveCleaner(
@@ -58,12 +56,10 @@ final class ArchiveCleaner {
             .forEach(object -> namedKeys.add(object.key()));
       }
     }
-    missingKeys.addAll(checkpointKeys);
-    points.getLast().streamRestoredKeys().forEach(missingKeys::add);
   }
 
-  /** Returns the missing objects. Manifests go first, so that none names a deleted object. */
-  CompletableFuture<Set<String>> deleteUnnamedObjects() {
+  /** Manifests go first, so that none names a deleted object. */
+  CompletableFuture<Void> deleteUnnamedObjects() {
     List<String> prefixes =
         new ArrayList<>(
             List.of(
@@ -74,18 +70,7 @@ final class ArchiveCleaner {
     points.getLast().sources().forEach(history -> prefixes.add(history.getOpenPrefix()));
     return Futures.runForEach(prefixes.iterator(), 1, this::cleanPrefix)
         .thenCompose(_ -> store.list(ArchiveKeys.PAGES))
-        .thenCompose(pages -> Futures.runForEach(findUnnamed(pages), 1, this::deletePage))
-        .thenCompose(_ -> Futures.runForEach(getUnlistedPrefixes(prefixes), 1, this::listPrefix))
-        .thenApply(_ -> missingKeys);
-  }
-
-  private Iterator<String> getUnlistedPrefixes(List<String> listedPrefixes) {
-    return missingKeys.stream()
-        .map(ArchiveKeys::getPrefix)
-        .distinct()
-        .filter(prefix -> !listedPrefixes.contains(prefix))
-        .toList()
-        .iterator();
+        .thenCompose(pages -> Futures.runForEach(findUnnamed(pages), 1, this::deletePage));
   }
 
   /** A page's object stays until its events are deleted, so that a later pass finds the rest. */
@@ -101,22 +86,13 @@ final class ArchiveCleaner {
 
   /** Returns whether no object is left. */
   private CompletableFuture<Boolean> cleanPrefix(String prefix) {
-    return listPrefix(prefix)
+    return store
+        .list(prefix)
         .thenCompose(
             objects ->
                 Futures.runForEach(findUnnamed(objects), CONCURRENT_DELETION_COUNT, store::delete)
                     .thenApply(
                         _ -> objects.stream().map(ObjectInfo::key).allMatch(this::isUnnamed)));
-  }
-
-  private CompletableFuture<List<ObjectInfo>> listPrefix(String prefix) {
-    return store
-        .list(prefix)
-        .thenApply(
-            objects -> {
-              objects.forEach(object -> missingKeys.remove(object.key()));
-              return objects;
-            });
   }
 
   private Iterator<String> findUnnamed(List<ObjectInfo> objects) {

@@ -2,13 +2,18 @@ package io.sealflow.controller.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConflictException;
+import io.sealflow.protocol.archive.ArchiveException;
 import io.sealflow.protocol.archive.ArchiveOwner;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.archive.UploadId;
+import io.sealflow.protocol.metadata.ArchiveClaim;
 import io.sealflow.protocol.metadata.ArchiveRestore;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -21,10 +26,15 @@ import java.util.concurrent.CompletableFuture;
 final class ArchiveOwnership {
   private final Archive archive;
   private final ClusterMetadata metadata;
+  private final MetadataStore store;
+  private final ArchiveClaim claim;
+  private boolean isClaimed;
 
-  ArchiveOwnership(Archive archive, ClusterMetadata metadata) {
+  ArchiveOwnership(LeaderContext context, Archive archive) {
     this.archive = archive;
-    this.metadata = metadata;
+    store = context.getStore();
+    metadata = context.getMetadata();
+    claim = new ArchiveClaim(archive.getStore().getUrl());
   }
 
   /** Fails with a conflict if another cluster owns the archive; claims a new one. */
@@ -35,7 +45,7 @@ final class ArchiveOwnership {
             last -> {
               ArchiveOwner self = new ArchiveOwner(metadata.getClusterId());
               if (last < 0) {
-                return self.claimGeneration(archive, generation);
+                return requireMounted().thenCompose(_ -> self.claimGeneration(archive, generation));
               }
               return last == generation
                   ? ArchiveOwner.readOwner(archive, last).thenApply(self::equals)
@@ -49,6 +59,39 @@ final class ArchiveOwnership {
                         + " this cluster or give it another 'archive'. To continue from the"
                         + " archive instead, run 'sealflow cluster start --restore' on empty data"
                         + " directories");
+              }
+              storeClaim();
+            });
+  }
+
+  /** A capture commits after this, so the record precedes the next restore point. */
+  private void storeClaim() {
+    isClaimed = true;
+    if (!isClaimStored()
+        && ClusterIdentity.getFeatureLevel(metadata) >= ArchiveClaim.FEATURE_LEVEL) {
+      store.commit(store.beginTransaction().put(claim), _ -> {});
+    }
+  }
+
+  private boolean isClaimStored() {
+    return claim.equals(metadata.getRecord(ArchiveClaim.KEY, ArchiveClaim.class));
+  }
+
+  /**
+   * An unmounted share leaves an empty directory, which must not pass for a new archive. At most
+   * one manifest can have been written there before this check.
+   */
+  private CompletableFuture<Void> requireMounted() {
+    if (!(isClaimed || isClaimStored()) || !archive.getStore().canBeUnmounted()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return archive
+        .listRestorePoints()
+        .thenAccept(
+            keys -> {
+              if (keys.size() <= 1) {
+                throw new ArchiveException(
+                    "the leader sees none of its earlier objects. Mount it again, or give the cluster another 'archive' if it is lost");
               }
             });
   }

@@ -47,6 +47,7 @@ public final class ArchiveService {
   private final ClusterMetadata metadata;
   private final ShardReports reports;
   private final Archive archive;
+  private final ArchiveOwnership ownership;
   private final Duration period;
   private final long startVersion;
   private final List<IncomingCall<PointSummary>> waitingCalls = new ArrayList<>();
@@ -66,6 +67,7 @@ public final class ArchiveService {
     this.reports = reports;
     metadata = context.getMetadata();
     archive = configuration.openArchive(context.getLoop(), metadata);
+    ownership = new ArchiveOwnership(context, archive);
     period = configuration.period();
     startVersion = metadata.getVersion();
     currentNanos = context.getLoop().getMonotonicNanos();
@@ -148,12 +150,14 @@ public final class ArchiveService {
   }
 
   private CompletableFuture<Void> openArchive() {
-    ArchiveOwnership ownership = new ArchiveOwnership(archive, metadata);
+
     return ownership
         .requireOwnership()
         .thenCompose(_ -> ownership.readRecentPoints(Archiver.RETAINED_POINT_COUNT))
         .thenAccept(
-            points -> archiver = new Archiver(context, archive, reports, points, this::setFailure));
+            points ->
+                archiver =
+                    new Archiver(context, archive, ownership, reports, points, this::setFailure));
   }
 
   private void runAttempt(
@@ -173,7 +177,7 @@ public final class ArchiveService {
           isRunning = false;
           nextStartNanos =
               context.getLoop().getMonotonicNanos()
-                  + (archiver == null ? RETRY_DELAY : TICK).toNanos();
+                  + (archiver == null ? RETRY_DELAY : archiver.getRetryDelay()).toNanos();
           waitingCalls.addAll(calls);
           setFailure(String.valueOf(thrown.getMessage()));
           if (thrown instanceof ArchiveConflictException) {

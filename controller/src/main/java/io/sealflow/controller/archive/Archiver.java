@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * one needs.
  */
 final class Archiver implements TruncationHold {
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(16);
 
   /** Earlier points serve readers that have just listed them, and a restore if one is corrupt. */
   static final int RETAINED_POINT_COUNT = 3;
@@ -44,6 +44,7 @@ final class Archiver implements TruncationHold {
   private final ClusterMetadata metadata;
   private final Archive archive;
   private final ArchiveOwnership ownership;
+  private final PointPublisher publisher;
   private final UploadClient uploads;
   private final LogEndReader endReader;
   private final ProducerStateReader stateReader;
@@ -51,7 +52,10 @@ final class Archiver implements TruncationHold {
   private final SwitchDelay switchDelay;
   private final Consumer<String> onFailure;
   private final List<RestorePoint> points;
+
+  /** Objects of the latest point that the next one must replace. */
   private final Set<String> missingKeys = new HashSet<>();
+
   private final Map<LogId, Long> archivedEnds = new HashMap<>();
 
   /** By shard, the checkpoints of the latest restore point and of the one in progress. */
@@ -61,6 +65,12 @@ final class Archiver implements TruncationHold {
   private final long clockOriginNanos;
   private String bundleDescription = "";
   private int pointCountSinceCleaning;
+  private @Nullable PointWriter writer;
+
+  /** The attempts since the latest point that have failed after their capture. */
+  private int failedWriteCount;
+
+  private boolean hasAttemptFailed;
   private boolean isCapturing;
   private boolean isCleaning;
 
@@ -68,6 +78,7 @@ final class Archiver implements TruncationHold {
   Archiver(
       LeaderContext context,
       Archive archive,
+      ArchiveOwnership ownership,
       ShardReports reports,
       List<RestorePoint> recentPoints,
       Consumer<String> onFailure) {
@@ -75,7 +86,10 @@ final class Archiver implements TruncationHold {
     this.archive = archive;
     this.onFailure = onFailure;
     metadata = context.getMetadata();
-    ownership = new ArchiveOwnership(archive, metadata);
+    this.ownership = ownership;
+    publisher =
+        new PointPublisher(
+            context.getLoop(), archive, ownership, onFailure, this::handleMissingKeys);
     uploads = new UploadClient(context);
     endReader = new LogEndReader(context, reports);
     stateReader = new ProducerStateReader(context);
@@ -113,7 +127,9 @@ final class Archiver implements TruncationHold {
 
   @Override
   public long getOffsetLimit(LogId log) {
-    return archivedEnds.getOrDefault(log, 0L);
+    return Math.min(
+        archivedEnds.getOrDefault(log, 0L),
+        writer == null ? Long.MAX_VALUE : writer.getOffsetLimit(log));
   }
 
   @Override
@@ -128,15 +144,34 @@ final class Archiver implements TruncationHold {
         .toList();
   }
 
-  /**
-   * Writes the next restore point; one call at a time. A restore fences before it lists the points,
-   * so it sees each one that the fence has not preceded.
-   */
+  /** Returns the delay after a failed attempt, whose objects remain until one succeeds. */
+  Duration getRetryDelay() {
+    return Futures.getBackoff(failedWriteCount, MAX_RETRY_DELAY);
+  }
+
+  /** Captures the present state and writes it as the next restore point; one call at a time. */
   CompletableFuture<RestorePoint> writePoint() {
+    // Nodes refuse uploads while the owner's object is missing, which only the leader can repair.
+    CompletableFuture<Void> isOwned =
+        hasAttemptFailed
+            ? Futures.retryUntilDone(context.getLoop(), ownership::requireOwnership, onFailure)
+            : CompletableFuture.completedFuture(null);
+    return isOwned
+        .thenCompose(_ -> attemptPoint())
+        .whenComplete(
+            (_, failure) -> {
+              hasAttemptFailed = failure != null;
+              failedWriteCount = failure == null ? 0 : failedWriteCount + (writer == null ? 0 : 1);
+              writer = null;
+              nextCheckpoints.clear();
+            });
+  }
+
+  private CompletableFuture<RestorePoint> attemptPoint() {
     RestorePoint previous = findLatestPoint();
     List<ArchivedCheckpoint> copies = checkpoints.getUsableCheckpoints();
     copies.forEach(copy -> nextCheckpoints.put(copy.getShardKey(), copy));
-    Set<String> replacedKeys = Set.copyOf(missingKeys);
+
     long startNanos = context.getLoop().getMonotonicNanos();
     isCapturing = true;
     return CompletableFuture.completedFuture(
@@ -144,31 +179,31 @@ final class Archiver implements TruncationHold {
                 context, endReader, copies, previous == null ? List.of() : previous.logEnds()))
         .thenCompose(capture -> capture.captureState(stateReader))
         .whenComplete((_, _) -> isCapturing = false)
-        .thenCompose(state -> writeState(state, previous, replacedKeys))
-        .thenCompose(point -> confirmOwnership().thenApply(_ -> point))
+        .thenCompose(state -> writeState(state, previous))
         .thenApply(
             point -> {
               addPoint(point);
               switchDelay.recordPoint(startNanos);
-              missingKeys.removeAll(replacedKeys);
+              missingKeys.clear();
               startCleaning();
               return point;
-            })
-        .whenComplete((_, _) -> nextCheckpoints.clear());
+            });
   }
 
   private CompletableFuture<RestorePoint> writeState(
-      PointCapture.State state, @Nullable RestorePoint previous, Set<String> replacedKeys) {
+      PointCapture.State state, @Nullable RestorePoint previous) {
     String description = PointWriter.describeBundles(state.metadata());
     Blob bundles =
         previous != null
                 && description.equals(bundleDescription)
-                && previous.bundles().streamKeys().noneMatch(replacedKeys::contains)
+                && previous.bundles().streamKeys().noneMatch(missingKeys::contains)
             ? previous.bundles()
             : null;
     long clockNanos = context.getLoop().getMonotonicNanos() - clockOriginNanos;
-    return new PointWriter(context, archive, uploads, state, previous, replacedKeys, onFailure)
-        .writePoint(TimeUnit.NANOSECONDS.toMillis(clockNanos), bundles)
+    writer = new PointWriter(context, archive, uploads, state, previous, missingKeys, onFailure);
+    return writer
+        .writeObjects(TimeUnit.NANOSECONDS.toMillis(clockNanos), bundles)
+        .thenCompose(point -> publisher.publishPoint(point, previous).thenApply(_ -> point))
         .thenApply(
             point -> {
               bundleDescription = description;
@@ -176,9 +211,12 @@ final class Archiver implements TruncationHold {
             });
   }
 
-  private CompletableFuture<Void> confirmOwnership() {
-    return Futures.retryUntilDone(
-        context.getLoop(), RETRY_DELAY, ownership::requireOwnership, onFailure);
+  private void handleMissingKeys(Set<String> keys) {
+    RestorePoint latest = findLatestPoint();
+    if (latest != null) {
+      latest.streamRestoredKeys().filter(keys::contains).forEach(missingKeys::add);
+    }
+    checkpoints.handleMissingObjects(keys);
   }
 
   private void addPoint(RestorePoint point) {
@@ -192,7 +230,10 @@ final class Archiver implements TruncationHold {
     point.checkpoints().forEach(copy -> pointCheckpoints.put(copy.getShardKey(), copy));
   }
 
-  /** Runs between two restore points, when no finished upload of entries is unnamed. */
+  /**
+   * Runs just after a publication, when the latest point is known to be complete and no finished
+   * upload of entries is unnamed.
+   */
   private void startCleaning() {
     if (++pointCountSinceCleaning < POINTS_PER_CLEANING
         || isCleaning
@@ -210,15 +251,7 @@ final class Archiver implements TruncationHold {
     Futures.consumeOutcome(
         cleaner.deleteUnnamedObjects(),
         context.getLoop(),
-        missing -> {
-          isCleaning = false;
-          missingKeys.addAll(missing);
-          checkpoints.handleMissingObjects(missing);
-          missing.stream()
-              .findFirst()
-              .ifPresent(
-                  key -> onFailure.accept("copying again the missing " + archive.getUrl(key)));
-        },
+        _ -> isCleaning = false,
         failure -> {
           isCleaning = false;
           onFailure.accept(String.valueOf(failure.getMessage()));

@@ -3,12 +3,14 @@ package io.sealflow.controller.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.protocol.archive.ArchiveException;
 import io.sealflow.protocol.archive.ArchiveMessages.EntriesResult;
 import io.sealflow.protocol.archive.ArchiveMessages.EntriesTask;
 import io.sealflow.protocol.archive.EntryObject;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,14 +20,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies ranges of the logs of one group to the archive, each entry once and in offset order. It
- * retries until all are copied, because truncation waits for it.
+ * retries with other replicas while that makes progress.
  */
 final class EntryCopier {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
 
   private final LeaderContext context;
   private final UploadClient uploads;
@@ -35,6 +39,9 @@ final class EntryCopier {
   private final Map<Integer, EntryObject.Range> remainingRanges = new TreeMap<>();
   private final List<EntryObject> objects = new ArrayList<>();
   private int passCount;
+  private int failedPassCount;
+  private long progressNanos;
+  private @Nullable String lastFailure;
 
   EntryCopier(
       LeaderContext context,
@@ -47,6 +54,7 @@ final class EntryCopier {
     this.group = group;
     this.keyPrefix = keyPrefix;
     this.onFailure = onFailure;
+    progressNanos = context.getLoop().getMonotonicNanos();
   }
 
   /** {@code ranges} has at most one for each log. */
@@ -83,7 +91,21 @@ final class EntryCopier {
             _ ->
                 objects.size() > previousCount
                     ? CompletableFuture.completedFuture(null)
-                    : Futures.awaitDelay(context.getLoop(), getRetryDelay()));
+                    : awaitRetry());
+  }
+
+  /** Each replica gets an attempt, because a single one may take the whole timeout. */
+  private CompletableFuture<Void> awaitRetry() {
+    if (++failedPassCount >= Replication.REPLICA_COUNT
+        && context.getLoop().getMonotonicNanos() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
+      EntryObject.Range range = remainingRanges.values().iterator().next();
+      throw new ArchiveException(
+          lastFailure != null
+              ? lastFailure
+              : "no live replica of log %s has the offset %d"
+                  .formatted(group.getLog(range.logIndex()), range.fromOffset()));
+    }
+    return Futures.awaitDelay(context.getLoop(), getRetryDelay());
   }
 
   private Duration getRetryDelay() {
@@ -96,13 +118,17 @@ final class EntryCopier {
         .thenAccept(result -> result.objects().forEach(this::addObject))
         .exceptionally(
             failure -> {
-              onFailure.accept(String.valueOf(Futures.requireArchiveFailure(failure).getMessage()));
+              lastFailure = String.valueOf(Futures.requireArchiveFailure(failure).getMessage());
+              onFailure.accept(lastFailure);
               return null;
             });
   }
 
   private void addObject(EntryObject object) {
     objects.add(object);
+    failedPassCount = 0;
+    progressNanos = context.getLoop().getMonotonicNanos();
+    lastFailure = null;
     for (EntryObject.Range copied : object.ranges()) {
       long endOffset = requireNonNull(remainingRanges.remove(copied.logIndex())).toOffset();
       if (copied.toOffset() < endOffset) {

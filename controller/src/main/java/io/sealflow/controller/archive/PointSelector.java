@@ -2,15 +2,12 @@ package io.sealflow.controller.archive;
 
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveException;
-import io.sealflow.protocol.archive.ArchiveKeys;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.env.ObjectStoreException;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +26,7 @@ final class PointSelector {
 
   private final Archive archive;
   private final List<String> warnings = new ArrayList<>();
-  private final Set<String> listedPrefixes = new HashSet<>();
-  private final Set<String> existingKeys = new HashSet<>();
+
   private @Nullable Selection selection;
 
   private PointSelector(Archive archive) {
@@ -84,22 +80,12 @@ final class PointSelector {
   }
 
   private CompletableFuture<Void> requireObjects(RestorePoint point) {
-    List<String> prefixes =
-        point.streamRestoredKeys().map(ArchiveKeys::getPrefix).filter(listedPrefixes::add).toList();
-    return Futures.runForEach(
-            prefixes.iterator(),
-            1,
-            prefix ->
-                archive
-                    .getStore()
-                    .list(prefix)
-                    .thenAccept(objects -> objects.forEach(it -> existingKeys.add(it.key()))))
-        .thenRun(
-            () -> {
-              for (String key : point.streamRestoredKeys().toList()) {
-                if (!existingKeys.contains(key)) {
-                  throw ObjectStoreException.ofMissingObject(archive.getStore(), key);
-                }
+    return archive
+        .findMissingKeys(point.streamRestoredKeys().toList())
+        .thenAccept(
+            keys -> {
+              if (!keys.isEmpty()) {
+                throw ObjectStoreException.ofMissingObject(archive.getStore(), keys.first());
               }
             });
   }

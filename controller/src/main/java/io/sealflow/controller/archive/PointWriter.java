@@ -42,9 +42,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the objects of one restore point, and then its manifest. */
+/** Writes the objects of one restore point, apart from its manifest. */
 final class PointWriter {
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final LeaderContext context;
   private final Archive archive;
@@ -55,6 +54,9 @@ final class PointWriter {
   private final Consumer<String> onFailure;
   private final Map<LogGroup, List<EntryObject>> objectsByGroup = new LinkedHashMap<>();
   private final List<SourceHistory> histories = new ArrayList<>();
+
+  /** By log, the first offset of the entries of the previous point that are being copied again. */
+  private final Map<LogId, Long> repeatedOffsets = new HashMap<>();
 
   /**
    * Creates a writer that continues {@code previous}, whose {@code missingKeys} it replaces.
@@ -85,12 +87,24 @@ final class PointWriter {
         .collect(Collectors.joining());
   }
 
+  /** Returns the history of {@code source} in {@code point}, which is empty if that lacks it. */
+  static SourceHistory getHistory(@Nullable RestorePoint point, int source) {
+    return point != null && source < point.sources().size()
+        ? point.sources().get(source)
+        : SourceHistory.createEmpty(source);
+  }
+
+  /** Returns the offset from which this writer still reads archived entries of {@code log}. */
+  long getOffsetLimit(LogId log) {
+    return repeatedOffsets.getOrDefault(log, Long.MAX_VALUE);
+  }
+
   /**
-   * Ends once the manifest is durable.
+   * Returns the manifest, once every upload has reported success.
    *
    * @param bundles the blob that already holds the bundles, or null
    */
-  CompletableFuture<RestorePoint> writePoint(long clockMillis, @Nullable Blob bundles) {
+  CompletableFuture<RestorePoint> writeObjects(long clockMillis, @Nullable Blob bundles) {
     UploadId id = uploads.createId();
     MetadataSnapshot snapshot = state.metadata().createSnapshot(MetadataScope.NODE);
     Map<Boolean, List<MetadataSnapshot.Entry>> entriesByKind =
@@ -105,14 +119,7 @@ final class PointWriter {
                 new MetadataSnapshot(
                     0, requireNonNull(entriesByKind.get(true)), 0, List.of(), List.of()));
     return Futures.awaitAll(List.of(mainBlob, bundleBlob, copyLogs(id, clockMillis)))
-        .thenCompose(
-            _ -> {
-              RestorePoint point =
-                  createPoint(id, clockMillis, mainBlob.resultNow(), bundleBlob.resultNow());
-              return retryWrite(
-                      () -> archive.writeRecord(point.getKey(), RestorePoint.class, point))
-                  .thenApply(_ -> point);
-            });
+        .thenApply(_ -> createPoint(id, clockMillis, mainBlob.resultNow(), bundleBlob.resultNow()));
   }
 
   private RestorePoint createPoint(UploadId id, long clockMillis, Blob metadata, Blob bundles) {
@@ -146,10 +153,7 @@ final class PointWriter {
     List<Source> sources = state.metadata().getVersions().topology().sources();
     for (int source = 0; source < sources.size(); source++) {
       ends.put(new LogGroup(LogGroup.Kind.SOURCE, source), new TreeMap<>());
-      histories.add(
-          previous != null && source < previous.sources().size()
-              ? previous.sources().get(source)
-              : SourceHistory.createEmpty(source));
+      histories.add(getHistory(previous, source));
     }
     state.logEnds().forEach((log, offset) -> addEnd(ends, log, offset));
     Map<LogGroup, Map<Integer, Long>> previousEnds = new HashMap<>();
@@ -185,7 +189,11 @@ final class PointWriter {
     List<EntryObject> objects = new ArrayList<>(plan.keptObjects());
     objectsByGroup.put(group, objects);
     String keyPrefix = isSource ? histories.get(group.index()).getOpenPrefix() : ArchiveKeys.LOGS;
+    for (EntryObject.Range range : plan.repeatedRanges()) {
+      repeatedOffsets.put(group.getLog(range.logIndex()), range.fromOffset());
+    }
     return copyRanges(group, ArchiveKeys.LOGS, plan.repeatedRanges())
+        .whenComplete((_, _) -> repeatedOffsets.keySet().removeIf(log -> log.group().equals(group)))
         .thenAccept(objects::addAll)
         .thenCompose(_ -> copyRanges(group, keyPrefix, plan.newRanges()))
         .thenCompose(
@@ -235,6 +243,6 @@ final class PointWriter {
 
   /** Each attempt writes the same bytes, so a delayed one does no harm. */
   private <T> CompletableFuture<T> retryWrite(Supplier<CompletableFuture<T>> write) {
-    return Futures.retryUntilDone(context.getLoop(), RETRY_DELAY, write, onFailure);
+    return Futures.retryUntilDone(context.getLoop(), write, onFailure);
   }
 }

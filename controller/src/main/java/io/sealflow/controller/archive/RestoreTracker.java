@@ -11,6 +11,7 @@ import io.sealflow.protocol.control.ArchiveRequests.PointSummary;
 import io.sealflow.protocol.control.ArchiveRequests.ReportDownload;
 import io.sealflow.protocol.control.ArchiveRequests.RestoreStatus;
 import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -33,11 +34,16 @@ final class RestoreTracker {
 
   private record Download(int nodeId, NodeRole role) {}
 
+  /** The report of one attempt, by the start {@code incarnation} of its node. */
+  private record FailedAttempt(ReportDownload report, long incarnation, long reportNanos) {}
+
   private final ClusterMetadata metadata;
-  private final Map<Download, ReportDownload> failedReports = new LinkedHashMap<>();
+  private final EventLoop loop;
+  private final Map<Download, FailedAttempt> failedAttempts = new LinkedHashMap<>();
 
   RestoreTracker(LeaderContext context) {
     metadata = context.getMetadata();
+    loop = context.getLoop();
     MetadataStore store = context.getStore();
     context.setCallHandler(
         ReportDownload.class,
@@ -54,14 +60,16 @@ final class RestoreTracker {
             new PointSummary(archiveUrl + "/" + restore.pointKey(), restore.pointMillis()),
             restore.warnings(),
             getDownloadingNodes(),
-            streamFailures().filter(ReportDownload::isPermanent).map(this::describe).toList(),
+            streamFailures().filter(this::isCurrentDamage).map(this::describe).toList(),
             getAwaitedProducers());
   }
 
   private Done recordDownload(ReportDownload report, Transaction transaction) {
     PendingDownloads pending = PendingDownloads.find(metadata);
     if (report.failure() != null) {
-      failedReports.put(new Download(report.nodeId(), report.role()), report);
+      failedAttempts.put(
+          new Download(report.nodeId(), report.role()),
+          new FailedAttempt(report, getIncarnation(report.nodeId()), loop.getMonotonicNanos()));
     } else if (pending != null) {
       PendingDownloads remaining = pending.withoutNode(report.nodeId(), report.role());
       if (remaining.getNodeIds().isEmpty()) {
@@ -95,12 +103,24 @@ final class RestoreTracker {
     return problems.stream();
   }
 
-  private Stream<ReportDownload> streamFailures() {
-    return failedReports.values().stream()
-        .filter(report -> PendingDownloads.isPending(metadata, report.nodeId(), report.role()));
+  private Stream<FailedAttempt> streamFailures() {
+    return failedAttempts.values().stream()
+        .filter(it -> PendingDownloads.isPending(metadata, it.report.nodeId(), it.report.role()))
+        .filter(it -> it.incarnation == getIncarnation(it.report.nodeId()));
   }
 
-  private String describe(ReportDownload report) {
+  /** The object may be intact again by the node's next attempt, which can take long. */
+  private boolean isCurrentDamage(FailedAttempt attempt) {
+    return attempt.report.isPermanent()
+        && loop.getMonotonicNanos() - attempt.reportNanos < ReportDownload.RETRY_DELAY.toNanos();
+  }
+
+  private long getIncarnation(int nodeId) {
+    return requireNonNull(metadata.getNode(nodeId)).incarnation();
+  }
+
+  private String describe(FailedAttempt attempt) {
+    ReportDownload report = attempt.report;
     return "Node %s cannot download its data of the restore point: %s."
         .formatted(getNodeName(report.nodeId()), report.failure());
   }

@@ -17,7 +17,7 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.metadata.ControllerSet;
+import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
@@ -30,7 +30,6 @@ import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Resharding;
-import io.sealflow.protocol.metadata.RestoredPosition;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.topology.Stage;
@@ -126,11 +125,17 @@ final class RestoredMetadata {
     entries.put(record.getKey(), new MetadataSnapshot.Entry(archived.getVersion(), record));
   }
 
-  /** Returns null for a record that describes the lost nodes. */
+  /** Returns null for a dropped record. */
   private @Nullable MetadataRecord restoreRecord(MetadataRecord record, long clusterId) {
+    return switch (RestoreOutcome.findOutcome(record.getKey().kind())) {
+      case KEPT -> record;
+      case TRANSLATED -> translateRecord(record, clusterId);
+      case DROPPED -> null;
+    };
+  }
+
+  private MetadataRecord translateRecord(MetadataRecord record, long clusterId) {
     return switch (record) {
-      case NodeRecord _, ControllerSet _, PendingDownloads _, PendingResend _, RestoredPosition _ ->
-          null;
       case ClusterIdentity identity ->
           new ClusterIdentity(
               clusterId, Math.max(identity.featureLevel(), ArchiveRestore.MIN_FEATURE_LEVEL));
@@ -145,15 +150,17 @@ final class RestoredMetadata {
                   placement.nodes(),
                   NodeRole.WORKER,
                   node -> matchesStage(node, placement.stage())));
-      case Resharding resharding when !resharding.phase().isFinished() ->
-          resharding.endAttempt(Resharding.Phase.CANCELLED, "the cluster was restored");
+      case Resharding resharding ->
+          resharding.phase().isFinished()
+              ? resharding
+              : resharding.endAttempt(Resharding.Phase.CANCELLED, "the cluster was restored");
       // A request that continued an opening would skip the events that the restore has lost.
       case ProducerOpening(int source, String name, SessionToken token) ->
           new ProducerOpening(
               source,
               name,
               new SessionToken(token.epoch(), loop.getRandom().nextLong(), token.sourceVersion()));
-      default -> record;
+      default -> throw new IllegalStateException("no translation of " + record.getKey());
     };
   }
 
@@ -207,6 +214,9 @@ final class RestoredMetadata {
   private void addPendingResends() {
     PipelineVersions versions = archived.getVersions();
     for (int index : versions.getActive().sources()) {
+      if (PendingResend.holdsWindows(archived, index)) {
+        addRecord(new JoinerDelay(index, ""));
+      }
       for (ProducerRecord producer : archived.getProducers(index)) {
         if (producer.isMember()) {
           addRecord(new PendingResend(index, producer.name(), loop.getWallClockMillis()));

@@ -9,8 +9,10 @@ import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RestoredPosition;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +51,29 @@ final class LostSessions {
         && restore.storesPositions()
         && RestoredPosition.find(metadata, producer) == null) {
       long elapsedMillis = context.getLoop().getWallClockMillis() - restore.restoreMillis();
+      boolean isTooLate = elapsedMillis > MAX_JOINER_DELAY.toMillis();
       transaction.put(
           new RestoredPosition(
-              producer.source(),
-              producer.name(),
-              opened.baseState().lastSequence(),
-              elapsedMillis > MAX_JOINER_DELAY.toMillis()));
+              producer.source(), producer.name(), opened.baseState().lastSequence(), isTooLate));
+      if (startsJoinerDelay(producer, isTooLate, metadata)) {
+        transaction.put(new JoinerDelay(producer.source(), producer.name()));
+      }
     }
+  }
+
+  /**
+   * Producers may start long after the restore, so the return of each member and of the source's
+   * first name restarts the wait. Further names do not, because new ones can follow without end.
+   */
+  private static boolean startsJoinerDelay(
+      ProducerRecord producer, boolean isTooLate, ClusterMetadata metadata) {
+    int source = producer.source();
+    return PendingResend.holdsWindows(metadata, source)
+        && (PendingResend.find(metadata, producer) != null
+            || (!isTooLate
+                && metadata
+                    .getRecords(RecordKey.Kind.RESTORED_POSITION, source, RestoredPosition.class)
+                    .isEmpty()));
   }
 
   /** Returns null if the producer of {@code log} has no {@link RestoredPosition}. */

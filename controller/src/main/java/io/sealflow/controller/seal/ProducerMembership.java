@@ -20,7 +20,9 @@ import io.sealflow.protocol.log.LogRequests.JoinSource;
 import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.LogAccess;
+import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import io.sealflow.protocol.metadata.ProducerOpening;
@@ -477,6 +479,14 @@ public final class ProducerMembership implements ProducerAdmission {
             metadata.getWrittenLog(record.getLog()));
   }
 
+  /** A floor would refuse the lost events of a joiner, although their windows are still open. */
+  private boolean awaitsResends(int source) {
+    return JoinerDelay.isDelayed(metadata, source)
+        || !metadata
+            .getRecords(RecordKey.Kind.PENDING_RESEND, source, PendingResend.class)
+            .isEmpty();
+  }
+
   private void addChanges(SourceProgress source, Transaction transaction, List<LogId> openLogs) {
     ProducerSet set = metadata.getProducerSet(source.getIndex());
     LogAllocation allocation =
@@ -488,7 +498,7 @@ public final class ProducerMembership implements ProducerAdmission {
     long version = set.membershipVersion();
     SealMap closed = metadata.getClosure(source.getIndex()).getCopiedRegion();
     long floorTime =
-        requests.isEmpty()
+        requests.isEmpty() || awaitsResends(source.getIndex())
             ? SealMap.OPEN
             : source.findFloorTime(context.getLoop().getWallClockMillis());
     MembershipHistory history = new MembershipHistory(context, source.getIndex(), transaction);

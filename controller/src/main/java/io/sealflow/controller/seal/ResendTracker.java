@@ -6,21 +6,34 @@ import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ArchiveRequests.ConfirmResend;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.JoinerDelay;
+import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.RestoredPosition;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** Ends the {@link PendingResend} of each member that has resent, finished or left. */
+/**
+ * Ends the {@link PendingResend} of each member that has resent, finished or left, and each {@link
+ * JoinerDelay} after its timeout.
+ */
 public final class ResendTracker {
   private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final long MIN_JOINER_DELAY_MILLIS = 10_000;
+  private static final long MAX_JOINER_DELAY_MILLIS = 60_000;
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final SealProgress progress;
+
+  /** A new leader starts the timeouts again. */
+  private final Map<JoinerDelay, Long> delayStartNanos = new HashMap<>();
 
   public ResendTracker(LeaderContext context, SealProgress progress) {
     this.context = context;
@@ -32,6 +45,31 @@ public final class ResendTracker {
             CallTransactions.commitAndReply(
                 context.getStore(), call, transaction -> confirmResend(request, transaction)));
     context.getLoop().scheduleRepeating(PERIOD, this::deleteObsoleteRecords);
+    context.getLoop().scheduleRepeating(PERIOD, this::deleteElapsedDelays);
+  }
+
+  /** No producer can open before the ingest nodes have their logs. */
+  private void deleteElapsedDelays() {
+    PendingDownloads downloads = PendingDownloads.find(metadata);
+    if (downloads != null && !downloads.ingestNodes().isEmpty()) {
+      return;
+    }
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    Transaction transaction = context.getStore().beginTransaction();
+    for (JoinerDelay delay : metadata.getRecords(RecordKey.Kind.JOINER_DELAY, JoinerDelay.class)) {
+      long timeoutMillis =
+          Math.clamp(
+              progress.getSources().get(delay.source()).getSource().sessionTimeoutMillis(),
+              MIN_JOINER_DELAY_MILLIS,
+              MAX_JOINER_DELAY_MILLIS);
+      if (nowNanos - delayStartNanos.computeIfAbsent(delay, _ -> nowNanos)
+          >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
+        transaction.delete(delay.getKey());
+      }
+    }
+    if (!transaction.isEmpty()) {
+      context.getStore().commit(transaction, _ -> {});
+    }
   }
 
   /** Only the session knows its writer's id. */

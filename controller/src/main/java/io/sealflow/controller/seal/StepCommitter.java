@@ -11,6 +11,7 @@ import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.seal.SealLimits;
@@ -65,7 +66,8 @@ public final class StepCommitter {
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.REPLACEMENT)
-              || change.affects(RecordKey.Kind.HELD_SOURCES)) {
+              || change.affects(RecordKey.Kind.HELD_SOURCES)
+              || change.affects(RecordKey.Kind.JOINER_DELAY)) {
             requestStep();
           }
         });
@@ -176,7 +178,7 @@ public final class StepCommitter {
 
       // A held source closes nothing more, but a major step still repeats its minor ones.
       SealMap closable =
-          isHeld(source)
+          isHeld(source) || JoinerDelay.isDelayed(context.getMetadata(), source.getIndex())
               ? context.getMetadata().getClosure(source.getIndex()).region()
               : source.getClosableRegion(wallClockMillis);
       if (isMinor && !schedule.isMinorAdvance(source, closable)) {

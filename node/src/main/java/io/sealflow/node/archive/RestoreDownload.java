@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RestoreDownload {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestoreDownload.class);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private final NodeContext context;
   private final ClusterMetadata metadata;
@@ -92,12 +91,13 @@ final class RestoreDownload {
           sendReport(
               new ReportDownload(
                   context.node().id(), role, failure.getMessage(), Futures.isDamage(failure)));
-          context.loop().schedule(RETRY_DELAY, () -> downloadData(pointKey));
+          context.loop().schedule(ReportDownload.RETRY_DELAY, () -> downloadData(pointKey));
         });
   }
 
   private void sendReport(ReportDownload report) {
-    Duration timeout = report.failure() == null ? ControllerClient.NO_TIMEOUT : RETRY_DELAY;
+    Duration timeout =
+        report.failure() == null ? ControllerClient.NO_TIMEOUT : ReportDownload.RETRY_DELAY;
     controllers.call(report, timeout, _ -> {}, _ -> {});
   }
 

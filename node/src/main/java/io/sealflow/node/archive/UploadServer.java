@@ -57,8 +57,6 @@ final class UploadServer {
   private final BufferPool checkpointBuffers;
   private final Map<UploadId, RunningUpload> uploads = new HashMap<>();
 
-  private boolean isArchiveShared;
-
   /** A second run of a forgotten upload would overwrite its objects with other contents. */
   private UploadId lastForgottenId = new UploadId(0, 0, 0);
 
@@ -104,11 +102,9 @@ final class UploadServer {
     }
   }
 
-  /** A directory that only this machine has would take the objects, and no restore could. */
+  /** Runs before each upload, because a share can be unmounted at any time. */
   private CompletableFuture<Void> requireSharedArchive(UploadId id) {
-    if (isArchiveShared) {
-      return CompletableFuture.completedFuture(null);
-    }
+
     return ArchiveOwner.readOwner(archive, id.generation())
         .exceptionallyCompose(
             failure ->
@@ -122,7 +118,6 @@ final class UploadServer {
                     "its archive %s is not the one that the leader sees; every node needs the same directory or bucket"
                         .formatted(archive.getStore().getUrl()));
               }
-              isArchiveShared = true;
             });
   }
 

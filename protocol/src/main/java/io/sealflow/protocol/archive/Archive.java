@@ -12,9 +12,12 @@ import io.sealflow.protocol.wire.SoftwareRelease;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -30,6 +33,7 @@ public final class Archive {
   public static final int FORMAT_VERSION = 1;
 
   private static final int HEADER_BYTES = 2;
+  private static final int CONCURRENT_LISTING_COUNT = 8;
 
   private final ObjectStore store;
 
@@ -69,6 +73,20 @@ public final class Archive {
                     .filter(key -> UploadId.parseKey(key) != null)
                     .sorted(Comparator.reverseOrder())
                     .toList());
+  }
+
+  /** Returns those of {@code keys} that the store does not list, in order. */
+  public CompletableFuture<SortedSet<String>> findMissingKeys(Collection<String> keys) {
+    SortedSet<String> missingKeys = new ConcurrentSkipListSet<>(keys);
+    List<String> prefixes = missingKeys.stream().map(ArchiveKeys::getPrefix).distinct().toList();
+    return Futures.runForEach(
+            prefixes.iterator(),
+            CONCURRENT_LISTING_COUNT,
+            prefix ->
+                store
+                    .list(prefix)
+                    .thenAccept(objects -> objects.forEach(each -> missingKeys.remove(each.key()))))
+        .thenApply(done -> missingKeys);
   }
 
   /** Reads the latest restore point. A running cluster may delete it within a few seconds. */

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** Combines the futures of one event loop. */
 public final class Futures {
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+
   private Futures() {}
 
   /**
@@ -91,21 +94,19 @@ public final class Futures {
 
   /**
    * Repeats {@code operation} after each failure of the archive, which it describes to {@code
-   * onFailure}. Only an {@link ArchiveConflictException} fails the result.
+   * onFailure}. Only an {@link ArchiveConflictException} fails the result, so the operation must
+   * not need anything that can be deleted meanwhile.
    */
   public static <T> CompletableFuture<T> retryUntilDone(
-      EventLoop loop,
-      Duration delay,
-      Supplier<CompletableFuture<T>> operation,
-      Consumer<String> onFailure) {
+      EventLoop loop, Supplier<CompletableFuture<T>> operation, Consumer<String> onFailure) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    attemptOperation(loop, delay, operation, onFailure, result);
+    attemptOperation(loop, 1, operation, onFailure, result);
     return result;
   }
 
   private static <T> void attemptOperation(
       EventLoop loop,
-      Duration delay,
+      int attemptNumber,
       Supplier<CompletableFuture<T>> operation,
       Consumer<String> onFailure,
       CompletableFuture<T> result) {
@@ -118,9 +119,18 @@ public final class Futures {
             result.completeExceptionally(failure);
           } else {
             onFailure.accept(String.valueOf(failure.getMessage()));
-            loop.schedule(delay, () -> attemptOperation(loop, delay, operation, onFailure, result));
+            loop.schedule(
+                getBackoff(attemptNumber, MAX_RETRY_DELAY),
+                () -> attemptOperation(loop, attemptNumber + 1, operation, onFailure, result));
           }
         });
+  }
+
+  /** Returns the delay after {@code failureCount} consecutive failures, which doubles with each. */
+  public static Duration getBackoff(int failureCount, Duration maxDelay) {
+    Duration delay =
+        MIN_RETRY_DELAY.multipliedBy(1L << Math.max(0, Math.min(failureCount - 1, Short.SIZE)));
+    return delay.compareTo(maxDelay) < 0 ? delay : maxDelay;
   }
 
   /** Ends when all {@code futures} have, also if one fails. */

@@ -7,6 +7,7 @@ import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,9 @@ public final class ArchiveRequests implements MessageCatalog {
   public record ReportDownload(
       int nodeId, NodeRole role, @Nullable String failure, boolean isPermanent)
       implements ControlRequest<Done> {
+    /** The time from a failure to the node's next attempt. */
+    public static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
     @Override
     public Class<Done> getReplyType() {
       return Done.class;

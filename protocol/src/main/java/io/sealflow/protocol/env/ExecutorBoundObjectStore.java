@@ -13,6 +13,11 @@ record ExecutorBoundObjectStore(ObjectStore store, Executor executor) implements
   }
 
   @Override
+  public boolean canBeUnmounted() {
+    return store.canBeUnmounted();
+  }
+
+  @Override
   public CompletableFuture<Void> put(String key, ByteBuffer contents) {
     return bindFuture(store.put(key, contents));
   }

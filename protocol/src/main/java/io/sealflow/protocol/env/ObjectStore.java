@@ -1,6 +1,7 @@
 package io.sealflow.protocol.env;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,6 +23,11 @@ public interface ObjectStore extends AutoCloseable {
   Pattern KEY_PATTERN = Pattern.compile("[\\w=-][\\w.=-]*(/[\\w=-][\\w.=-]*)*");
 
   /**
+   * An operation fails once it has transferred nothing for this long, so every future completes.
+   */
+  Duration IDLE_TIMEOUT = Duration.ofSeconds(40);
+
+  /**
    * An entry of a listing.
    *
    * @param modifiedMillis the time of the last write, by the store's clock
@@ -30,6 +36,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Returns the location of the store, without a trailing slash. */
   String getUrl();
+
+  /** Returns whether the store appears empty, instead of failing, while its storage is absent. */
+  boolean canBeUnmounted();
 
   /** Stores the remaining bytes of {@code contents}, replacing any object with this key. */
   CompletableFuture<Void> put(String key, ByteBuffer contents);

@@ -1,7 +1,13 @@
 package io.sealflow.protocol.lookup;
 
 import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.ArchiveRestore;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.topology.Sink;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -37,6 +43,35 @@ public record TablePosition(HistoryPosition history, int version, List<long[]> o
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code metadata} shows that this position of the table of {@code sinkName} is
+   * lost. Logs advance without a metadata version, so a restore can lose only its offsets.
+   */
+  public boolean isLost(ClusterMetadata metadata, String sinkName) {
+    return history.hasDiverged(metadata)
+        || ArchiveRestore.listSince(metadata, history).stream()
+            .anyMatch(
+                restore ->
+                    version > restore.pipelineVersion()
+                        || !restore.containsPositions(getLogPositions(metadata, sinkName)));
+  }
+
+  private List<LogPosition> getLogPositions(ClusterMetadata metadata, String sinkName) {
+    Sink sink =
+        offsets.isEmpty() ? null : metadata.getVersions().getVersion(version).findSink(sinkName);
+    List<Integer> outputs = sink == null ? List.of() : sink.outputs();
+    List<LogPosition> positions = new ArrayList<>();
+    for (int outputIndex = 0;
+        outputIndex < Math.min(outputs.size(), offsets.size());
+        outputIndex++) {
+      LogGroup group = new LogGroup(LogGroup.Kind.OUTPUT, outputs.get(outputIndex));
+      for (int logIndex = 0; logIndex < offsets.get(outputIndex).length; logIndex++) {
+        positions.add(new LogPosition(group.getLog(logIndex), getOffset(outputIndex, logIndex)));
+      }
+    }
+    return positions;
   }
 
   public boolean hasReached(TablePosition other) {

@@ -68,11 +68,14 @@ public record ArchiveRestore(
   /** Returns the restores since {@code position}, oldest first; none for an unknown position. */
   public static List<ArchiveRestore> listSince(ClusterMetadata metadata, HistoryPosition position) {
     ArchiveRestore first =
-        position.equals(HistoryPosition.UNKNOWN)
+        position.equals(HistoryPosition.UNKNOWN) || findLatest(metadata) == null
             ? null
             : findFirstAfter(metadata, position.timeline());
+    if (first == null) {
+      return List.of();
+    }
     return metadata.getRecords(RecordKey.Kind.ARCHIVE_RESTORE, ArchiveRestore.class).stream()
-        .filter(restore -> first != null && restore.generation >= first.generation)
+        .filter(restore -> restore.generation >= first.generation)
         .toList();
   }
 

@@ -43,6 +43,8 @@ public sealed interface MetadataRecord
         PendingDownloads,
         PendingResend,
         SnapshotChunk,
-        RestoredPosition {
+        RestoredPosition,
+        ArchiveClaim,
+        JoinerDelay {
   RecordKey getKey();
 }

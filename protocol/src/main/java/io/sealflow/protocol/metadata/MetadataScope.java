@@ -66,6 +66,8 @@ public enum MetadataScope {
           PENDING_DOWNLOADS,
           PENDING_RESEND,
           RESTORED_POSITION,
+          ARCHIVE_CLAIM,
+          JOINER_DELAY,
           SNAPSHOT_CHUNK,
           HANDOVER ->
           this == NODE;

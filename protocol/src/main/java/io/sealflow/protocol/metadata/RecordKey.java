@@ -48,7 +48,11 @@ public record RecordKey(Kind kind, int first, int second, String name)
     PENDING_RESEND,
     SNAPSHOT_CHUNK,
     @SinceRevision(5)
-    RESTORED_POSITION
+    RESTORED_POSITION,
+    @SinceRevision(5)
+    ARCHIVE_CLAIM,
+    @SinceRevision(5)
+    JOINER_DELAY
   }
 
   public static RecordKey of(Kind kind, int first, int second) {

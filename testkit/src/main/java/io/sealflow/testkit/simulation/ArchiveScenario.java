@@ -70,6 +70,7 @@ final class ArchiveScenario {
             changeKind == 2 ? ordered.withTableCount(SimulatedPipeline.TABLES.size()) : ordered);
     run = new ClusterSimulation(simulation, pipelines, pipeline);
     store = new SimulatedObjectStore(simulation);
+    store.setChangeListener(new RestorePointChecker(store)::checkLatestPoint);
     period = Duration.ofMillis(random.nextInt(250, 3000));
     configureArchive(false);
     simulation.getNodes().forEach(SimulatedNode::restart);
@@ -201,6 +202,7 @@ final class ArchiveScenario {
               case 0 -> store.setReachable(false);
               case 1 -> store.setFailureProbability(random.nextDouble(0.3));
               case 2 -> store.setLatency(Duration.ZERO, Duration.ofMillis(random.nextInt(1500)));
+              case 3 -> store.setStallProbability(random.nextDouble(0.02));
               default -> {}
             }
             scheduleArchiveFault();
@@ -211,6 +213,7 @@ final class ArchiveScenario {
   private void healArchive() {
     store.setReachable(true);
     store.setFailureProbability(0);
+    store.setStallProbability(0);
     store.setLatency(Duration.ofMillis(1), Duration.ofMillis(20));
   }
 

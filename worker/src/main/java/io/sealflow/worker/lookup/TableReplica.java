@@ -242,7 +242,7 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
     }
     ClusterMetadata metadata = context.metadata();
     if (!required.history().timeline().equals(history.timeline())
-        && required.history().hasDiverged(metadata)) {
+        && required.isLost(metadata, layout.sink().name())) {
       return Reason.OTHER_HISTORY;
     } else if (!freshness.isFresh()) {
       return Reason.LAGGING;

@@ -1,0 +1,102 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealflow.client.ConsumerException;
+import io.sealflow.client.Cursor;
+import io.sealflow.client.LookupAnswer;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SinkTable;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lost cursor has a metadata version within the restore point, and offsets beyond it. */
+class LookupAcrossRestoreTest {
+  private static final String PIPELINE =
+      """
+      pipeline: balances
+      sources:
+        payments:
+          fields: {card_id: int64, amount: int64}
+      components:
+        balances: {type: aggregate, input: payments, by: [card_id], emit: running, compute: {balance: sum(amount)}}
+      sinks: [{stream: balances, key: [card_id]}]
+      """;
+
+  private final ArchivedCluster cluster = new ArchivedCluster(43);
+  private SinkTable survivingTable;
+  private Cursor restoredCursor;
+  private Cursor lostCursor;
+
+  @BeforeEach
+  void restoreAndExtendLogs() {
+    cluster.deployPipeline(PIPELINE);
+    survivingTable = openTable();
+    Producer producer = openProducer();
+    cluster.waitFor(producer.send(List.of(7L, 100L)));
+    restoredCursor = waitForBalance(survivingTable, 100).getCursor();
+    cluster.createBackup();
+    cluster.store.setReachable(false);
+    cluster.waitFor(producer.send(List.of(7L, 900L)));
+    lostCursor = waitForBalance(survivingTable, 1000).getCursor();
+
+    cluster.restoreNodes();
+    producer = openProducer();
+    for (long amount = 1; amount <= 10; amount++) {
+      cluster.waitFor(producer.send(List.of(7L, 1L)));
+      waitForBalance(openTable(), 100 + amount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostCursorIsRefused(boolean hasEarlierAnswer) {
+    SinkTable table = openTable();
+    if (hasEarlierAnswer) {
+      waitForBalance(table, 110);
+    }
+
+    assertRefusesLookup(table.withCursor(lostCursor));
+  }
+
+  @Test
+  void clientThatHasSeenLostRecordIsRefused() {
+    assertRefusesLookup(survivingTable);
+  }
+
+  @Test
+  void cursorWithinRestorePointIsAccepted() {
+    waitForBalance(openTable().withCursor(restoredCursor), 110);
+  }
+
+  private void assertRefusesLookup(SinkTable table) {
+    assertThatThrownBy(() -> cluster.waitFor(table.lookUpKey(7L)))
+        .cause()
+        .isInstanceOfSatisfying(
+            ConsumerException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ConsumerException.Code.INVALID_CURSOR));
+  }
+
+  private LookupAnswer waitForBalance(SinkTable table, long balance) {
+    cluster.waitUntil(
+        () -> {
+          var record = cluster.waitFor(table.lookUpKey(7L)).getRecord();
+          return record != null && record.get("balance").equals(balance);
+        });
+    return cluster.waitFor(table.lookUpKey(7L));
+  }
+
+  private SinkTable openTable() {
+    return cluster.waitFor(
+        cluster.nodes.connect(cluster.simulation.addClient()).openTable("balances"));
+  }
+
+  private Producer openProducer() {
+    return cluster.waitFor(cluster.client.openProducer(ProducerOptions.of("payments", "0")));
+  }
+}
