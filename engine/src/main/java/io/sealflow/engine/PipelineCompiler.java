@@ -5,6 +5,7 @@ import io.sealflow.engine.shard.ShardEngine;
 import io.sealflow.engine.snapshot.OlderSnapshots;
 import io.sealflow.model.Component;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StoredPlans;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the stored plan of a bundle executable. */
 public final class PipelineCompiler implements CompiledPipeline.Compiler {
@@ -61,6 +63,22 @@ public final class PipelineCompiler implements CompiledPipeline.Compiler {
     @Override
     public CompiledPipeline withJars(List<byte[]> jars) {
       return new Compiled(plan.withCatalog(plan.catalog().withJars(jars)), olderSnapshots);
+    }
+
+    @Override
+    public @Nullable CompiledPipeline withRuntimeLibraries(int stage) {
+      return plan.topology().stages().get(stage).components().stream().anyMatch(this::isCustom)
+              && plan.catalog().holdsLaterLibrary(plan.graph().getPipeline().rules())
+          ? new Compiled(
+              plan.withCatalog(plan.catalog().mapLoaders(ComponentJars::addLaterLibraries)),
+              olderSnapshots)
+          : null;
+    }
+
+    @Override
+    public CompiledPipeline withPrivateClasses() {
+      return new Compiled(
+          plan.withCatalog(plan.catalog().mapLoaders(ComponentJars::copyLoader)), olderSnapshots);
     }
 
     @Override

@@ -179,6 +179,57 @@ class RecordVersionsTest {
         .containsExactly(1L, 101L, 111L, 113L);
   }
 
+  /** Emits the first value of its parameters, at any depth. */
+  public static final class FirstParameter implements Component {
+    private Output output;
+    private Object value;
+
+    @Override
+    public void configure(Configuration configuration) {
+      output = configuration.getOutput("out");
+      value = configuration.getParameters();
+      while (!(value instanceof Number)) {
+        value =
+            value instanceof Map<?, ?> map
+                ? List.copyOf(map.values())
+                : ((List<?>) value).getFirst();
+      }
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      output.setLong(output.getField("total"), ((Number) value).longValue()).emit();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "{rules: %s}", "{rules: [%s]}"})
+  void waitingRecordKeepsTheOrderOfItsParameters(String parameters) throws IOException {
+    String text =
+        """
+        components:
+          first:
+            type: custom
+            class: %s
+            parameters: %s
+            inputs: {in: events}
+            outputs: {out: {total: int64}}
+            order_by: [time]
+            release: prefix
+            paths: [{from: in, to: out, label: OW, gate: [key]}]
+        sinks: [first.out]
+        """
+            .formatted(FirstParameter.class.getName(), parameters);
+    PipelineFixture test = new PipelineFixture(text.formatted("{low: 1, high: 2}"));
+    test.append("events", 0, 1, 1);
+    test.applyChange(text.formatted("{high: 2, low: 1}"));
+    test.append("events", 1, 1, 1);
+    test.applyChange(text.formatted("{low: 1, high: 2}"));
+    test.append("events", 2, 1, 1);
+
+    assertThat(finishAndRead(test, "first.out")).map(List::getFirst).containsExactly(1L, 2L, 1L);
+  }
+
   @Test
   void runningAggregateKeepsItsResultsAndARemovedFieldOfHaving() throws IOException {
     String text =

@@ -204,5 +204,22 @@ public sealed interface Component {
       @Nullable String className,
       Map<String, Object> parameters,
       RuleVersion rules)
-      implements Component {}
+      implements Component {
+    /**
+     * Returns a value that is equal for two sets of parameters only if their entries also have the
+     * same order, at every depth, because a class sees that order.
+     */
+    public static Object describeParameters(Object parameters) {
+      return switch (parameters) {
+        case Map<?, ?> map ->
+            Map.entry(List.copyOf(map.keySet()), describeParameters(List.copyOf(map.values())));
+        case List<?> list -> list.stream().map(Custom::describeParameters).toList();
+        default -> parameters;
+      };
+    }
+
+    public boolean hasParameters(Map<String, Object> otherParameters) {
+      return describeParameters(parameters).equals(describeParameters(otherParameters));
+    }
+  }
 }

@@ -134,6 +134,8 @@ public final class NodeJvm {
         "-XX:MarkSweepDeadRatio=0",
         "-XX:+UseCompactObjectHeaders",
         "-XX:-UsePerfData",
+        // Compiled code would drop the message of a frequent exception, which a component may emit.
+        "-XX:-OmitStackTraceInFastThrow",
         // Class loading would otherwise cause full collections, each of which pauses the node.
         "-XX:MetaspaceSize=128m",
         // So would each 36 MiB of compiled code: for 0.6 to 0.9 s, and in all zones at once.

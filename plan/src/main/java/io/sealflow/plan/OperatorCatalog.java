@@ -2,6 +2,7 @@ package io.sealflow.plan;
 
 import io.sealflow.api.Schema;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Source;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.StateHistory;
@@ -12,6 +13,8 @@ import io.sealflow.operators.factory.Operators;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates operators, and answers the planner's questions without running custom code. */
@@ -51,14 +54,28 @@ public final class OperatorCatalog {
   /** Returns a catalog that loads the custom classes from {@code jars}. */
   public OperatorCatalog withJars(List<byte[]> jars) {
     return new OperatorCatalog(
-        ComponentJars.createClassLoader(jars), options, history, true, Map.of());
+        ComponentJars.createCorrectionLoader(jars), options, history, true, Map.of());
   }
 
   /** Returns a catalog that loads only the class of {@code component} from {@code jars}. */
   public OperatorCatalog withJars(String component, List<byte[]> jars) {
     Map<String, ClassLoader> loaders = new HashMap<>(componentLoaders);
-    loaders.put(component, ComponentJars.createClassLoader(jars));
+    loaders.put(component, ComponentJars.createCorrectionLoader(jars));
     return new OperatorCatalog(classLoader, options, history, hasCorrectedJars, loaders);
+  }
+
+  /** Returns a catalog with {@code mapper} applied to the loader of each set of jars. */
+  public OperatorCatalog mapLoaders(UnaryOperator<ClassLoader> mapper) {
+    Map<String, ClassLoader> loaders = new HashMap<>(componentLoaders);
+    loaders.replaceAll((_, loader) -> mapper.apply(loader));
+    return new OperatorCatalog(
+        mapper.apply(classLoader), options, history, hasCorrectedJars, loaders);
+  }
+
+  /** See {@link ComponentJars#holdsLaterLibrary}. */
+  public boolean holdsLaterLibrary(RuleVersion rules) {
+    return Stream.concat(Stream.of(classLoader), componentLoaders.values().stream())
+        .anyMatch(loader -> ComponentJars.holdsLaterLibrary(loader, rules));
   }
 
   public OperatorCatalog withHistory(StateHistory newHistory) {

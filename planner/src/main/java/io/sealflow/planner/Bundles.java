@@ -89,6 +89,7 @@ public final class Bundles {
         ComponentJars.requirePortableCalls(Objects.requireNonNull(custom.className()), classLoader);
       }
     }
+    requireCompatibleLibraries(analysis.pipeline(), classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
     OperatorCatalog catalog = new OperatorCatalog(classLoader, Map.of());
     allOptions.putAll(catalog.describeCustomReads(analysis.pipeline().components()));
@@ -101,6 +102,17 @@ public final class Bundles {
             files.text(), files.addZones(analysis.pipeline().zones()).tables(), jars, allOptions),
         analysis,
         classLoader);
+  }
+
+  /** Applies {@link ComponentJars#requireCompatibleLibraries} to each custom component. */
+  public static void requireCompatibleLibraries(Pipeline pipeline, ClassLoader classLoader) {
+    for (Component component : pipeline.components()) {
+      if (component instanceof Component.Custom custom
+          && pipeline.rules().isAtLeast(RuleVersion.V5)) {
+        ComponentJars.requireCompatibleLibraries(
+            Objects.requireNonNull(custom.className()), classLoader);
+      }
+    }
   }
 
   /** Plans {@code bundle} anew, with its options and by {@code rules}. Runs no custom code. */

@@ -14,10 +14,14 @@ import io.sealflow.protocol.engine.CallbackPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs test cases on one custom component until one contradicts its annotations. */
 final class ComponentVerifier {
+  /** Two enum constants have the same order in half of the copies of their class. */
+  private static final int CLASS_COPY_COUNT = 8;
+
   /** Each of the many test cases runs its chains of timers to their end, so they are cut early. */
   private static final int MAX_TIMER_CHAIN_LENGTH = 100;
 
@@ -28,6 +32,11 @@ final class ComponentVerifier {
   private final ExperimentPlanner planner;
   private final VerificationOptions options;
   private final CallbackPolicy policy;
+  private final Supplier<CustomFactory> reloader;
+
+  /** The factory of another copy of the classes. */
+  private CustomFactory reloadedFactory;
+
   private long recordCount;
   private long outputCount;
   private long failureCount;
@@ -48,6 +57,11 @@ final class ComponentVerifier {
             new TimerRules(MAX_TIMER_CHAIN_LENGTH, timerRules.outputTimes()));
     InstrumentingLoader loader = new InstrumentingLoader(classLoader);
     factory = CustomFactory.load(component, loader).withCallbackPolicy(policy);
+    reloader =
+        () ->
+            CustomFactory.load(component, new InstrumentingLoader(classLoader))
+                .withCallbackPolicy(policy);
+    reloadedFactory = reloader.get();
     generator = new CaseGenerator(analysis.pipeline(), component, loader.getConstants(), options);
     planner = new ExperimentPlanner(signature, factory.isMergeable(), options.seed());
   }
@@ -57,7 +71,11 @@ final class ComponentVerifier {
     Duration timeLimit = options.timeLimit();
     Finding finding;
     int caseCount = 0;
+    int casesPerCopy = Math.ceilDiv(options.caseCount(), CLASS_COPY_COUNT);
     do {
+      if (caseCount > 0 && caseCount % casesPerCopy == 0) {
+        reloadedFactory = reloader.get();
+      }
       finding = verifyCase(generator.generateCase());
       caseCount++;
     } while (finding == null
@@ -173,6 +191,7 @@ final class ComponentVerifier {
   }
 
   private Outcome execute(Experiment.Run run) {
-    return Outcome.execute(signature, factory, operatorOptions, policy, run);
+    return Outcome.execute(
+        signature, run.isReloaded() ? reloadedFactory : factory, operatorOptions, policy, run);
   }
 }

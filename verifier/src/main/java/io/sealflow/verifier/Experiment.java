@@ -11,10 +11,21 @@ import java.util.function.Predicate;
  */
 record Experiment(
     Finding.Kind kind, String claim, Run first, Run second, List<String> comparedStreams) {
-  /** The steps of one instance of the component, and the clock time that it reads. */
-  record Run(List<Step> steps, long clockMillis) {
+  /**
+   * The steps of one instance of the component, and the clock time that it reads.
+   *
+   * @param isReloaded whether it runs another copy of the classes, as another process does
+   */
+  record Run(List<Step> steps, long clockMillis, boolean isReloaded) {
+    Run(List<Step> steps, long clockMillis) {
+      this(steps, clockMillis, false);
+    }
+
     Run removeSteps(Set<Integer> ids) {
-      return new Run(steps.stream().filter(step -> !ids.contains(step.id())).toList(), clockMillis);
+      return new Run(
+          steps.stream().filter(step -> !ids.contains(step.id())).toList(),
+          clockMillis,
+          isReloaded);
     }
   }
 

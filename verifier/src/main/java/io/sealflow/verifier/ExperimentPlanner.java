@@ -46,6 +46,13 @@ final class ExperimentPlanner {
             new Experiment.Run(steps, lateClock),
             allStreams));
     experiments.add(
+        new Experiment(
+            Finding.Kind.DETERMINISM,
+            "another process would give different output; the component uses a random static field or an identity hash code, as in the order of a HashMap of enums",
+            new Experiment.Run(steps, EARLY_CLOCK_MILLIS),
+            new Experiment.Run(steps, EARLY_CLOCK_MILLIS, true),
+            allStreams));
+    experiments.add(
         createExperiment(
             Finding.Kind.CHECKPOINT,
             "a restart changes the output; state is kept outside State, or a codec loses data",

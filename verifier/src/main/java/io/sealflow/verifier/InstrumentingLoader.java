@@ -1,5 +1,6 @@
 package io.sealflow.verifier;
 
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.guard.AbortInstrumentation;
 import io.sealflow.operators.guard.AbortPoints;
 import io.sealflow.operators.guard.PortableInstrumentation;
@@ -82,7 +83,8 @@ final class InstrumentingLoader extends ClassLoader {
       }
       byte[] bytes =
           AbortInstrumentation.instrumentClass(
-              PortableInstrumentation.instrumentClass(input.readAllBytes(), source),
+              PortableInstrumentation.instrumentClass(
+                  input.readAllBytes(), source, RuleVersion.CURRENT),
               source,
               this::rewriteElement);
       return defineClass(name, bytes, 0, bytes.length);

@@ -51,8 +51,9 @@ public final class Verifier {
     // A callback that cannot be aborted keeps its thread, which must not keep the process alive.
     result.completeAsync(
         () -> {
-          ComponentJars.requirePortableCalls(
-              Objects.requireNonNull(component.className()), classLoader);
+          String className = Objects.requireNonNull(component.className());
+          ComponentJars.requirePortableCalls(className, classLoader);
+          ComponentJars.requireCompatibleLibraries(className, classLoader);
           return new ComponentVerifier(analysis, component, classLoader, options, policy)
               .verifyComponent();
         },

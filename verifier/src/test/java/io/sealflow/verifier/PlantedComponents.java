@@ -18,6 +18,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.TimeZone;
 import java.util.function.Function;
@@ -226,6 +228,23 @@ public final class PlantedComponents {
     @Override
     public void onRecord(Row row, State state) {
       emitValue(Math.random());
+    }
+  }
+
+  /** The order of the set differs between processes, but not between runs in one. */
+  public static class EnumOrder extends Base {
+    private enum Tier {
+      FIRST,
+      SECOND,
+      THIRD,
+      FOURTH,
+      FIFTH,
+      SIXTH
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(new HashSet<>(List.of(Tier.values())).toString().hashCode());
     }
   }
 

@@ -54,6 +54,7 @@ class VerifierTest {
           MethodReferenceRead ; events ; CR ; DETERMINISM ; 1
           ConstructorReferenceRead ; events ; CR ; DETERMINISM ; 1
           RandomSample ; events ; CR ; DETERMINISM ; 1
+          EnumOrder ; events ; CR ; DETERMINISM ; 1
           ShiftedHour ; events ; CR ; PRESERVES ; 1
           FieldState ; events ; OW ; CHECKPOINT ; 2
           Threshold ; sales ; CW, emits: false ; PATH ; 1

@@ -20,6 +20,7 @@ import io.sealflow.worker.checkpoint.ResumeOffsets;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.Predecessors;
 import io.sealflow.worker.lookup.TableReplica;
+import io.sealflow.worker.poison.LibrarySelector;
 import io.sealflow.worker.poison.PoisonRecords;
 import io.sealflow.worker.poison.Probe;
 import io.sealflow.worker.poison.ShardProgram;
@@ -61,6 +62,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final ShardReport report;
   private final PoisonRecords poisonRecords;
   private final ComponentIsolation isolation;
+  private final LibrarySelector libraries;
   private final AppliedCutsWriter appliedCuts;
   private final VoteRecovery.Origin origin;
   private ShardState state = new Loading();
@@ -100,6 +102,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             resources.arrivalLogs().getElections()::openWriter);
     List<String> components = pipeline.getIsolatedComponents(context.id().stage());
     isolation = new ComponentIsolation(context, resources, store, poisonRecords, components);
+    libraries = new LibrarySelector(context, store);
     appliedCuts = new AppliedCutsWriter(context, store, resources.dependencies());
     report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
@@ -267,36 +270,37 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   @Override
   public void onDiverged(LogId log, String detail) {
     String output = context.topology().outputs().get(log.group().index()).name();
-    stopReplica("output " + output + " is not deterministic: " + detail, null, false);
-    context.node().loop().execute(store.guardCallback(() -> isolation.onDiverged(program, log)));
+    stopDivergedReplica(
+        "output " + output + " is not deterministic: " + detail,
+        () -> isolation.onDiverged(program, log));
   }
 
   @Override
   public void onOutputMissing() {
-    stopReplica(
+    stopDivergedReplica(
         "its output is not deterministic: it lacks entries that were computed before, and that may have been delivered",
-        null,
-        false);
+        () -> {});
+  }
+
+  /** Runs {@code onStopped} unless the replica restarts with other libraries. */
+  private void stopDivergedReplica(String reason, Runnable onStopped) {
+    boolean isRetried = state instanceof Running && libraries.selectAlternative();
+    stopReplica(reason + (isRetried ? ". It restarts with other libraries" : ""), null, false);
+    context.node().loop().execute(store.guardCallback(isRetried ? this::start : onStopped));
   }
 
   @Override
   public void onDownloaded(Manifest manifest) {
+    libraries.clearSelection();
     closeReplica();
     isolation.clear();
     transfer.releaseFiles();
     poisonRecords.clearFailures();
     if (!context.getStage().mode().hasWrittenOutputs()) {
-      List<LogId> logs = context.getOutputLogs();
-      long[] committedOffsets = report.getCommittedOffsets();
-      for (int index = 0; index < logs.size(); index++) {
-        resources
-            .computedLogs()
-            .discardUnverifiedEntries(
-                logs.get(index), committedOffsets[index], manifest.outputs().get(index));
-        if (hasVoidOutput && !context.getPoisonDecisions().getLast().mayBeCommitted()) {
-          poisonRecords.onVotesLost();
-          resources.journal().dropSuffix(logs.get(index), manifest.outputs().get(index).offset());
-        }
+      DownloadedOutput.discardUnverifiedEntries(context, resources, report, manifest);
+      if (hasVoidOutput && !context.getPoisonDecisions().getLast().mayBeCommitted()) {
+        poisonRecords.onVotesLost();
+        DownloadedOutput.discardLaterEntries(context, resources, manifest);
       }
     }
     hasVoidOutput = false;
@@ -373,7 +377,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     Manifest manifest = store.getManifest();
     ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
     hasVoidOutput = selected == null;
-    program = selected == null ? program : selected;
+    program = selected == null ? program : libraries.applyTo(selected);
     Frontier frontier = store.getStartFrontier(context);
     List<OutputPosition> positions = store.getStartPositions(context);
     report.setCommittedOffsets(positions.stream().mapToLong(OutputPosition::offset).toArray());
@@ -564,16 +568,9 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       stopOrRestart(poisonRecords.handleFailure(e, Objects.requireNonNull(state.replica())));
       return false;
     } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
-      stopReplica(describeFailure(e), e, false);
+      stopReplica(state.describeFailure(e), e, false);
       return false;
     }
-  }
-
-  private String describeFailure(Throwable failure) {
-    return state instanceof Restoring
-        ? "it cannot restore its state: %s. The state and the input are kept; if a custom component is the cause, deploy a corrected jar with --replace"
-            .formatted(failure)
-        : failure.toString();
   }
 
   private void stopReplica(String reason, @Nullable Throwable cause, boolean isPoisoned) {

@@ -33,6 +33,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 sealed interface ShardState {
+  /** Returns the reason of the stop that {@code failure} causes in this state. */
+  default String describeFailure(Throwable failure) {
+    return this instanceof Restoring
+        ? "it cannot restore its state: %s. The state and the input are kept; if a custom component is the cause, deploy a corrected jar with --replace"
+            .formatted(failure)
+        : failure.toString();
+  }
+
   /** Returns the replica, whose committed output is readable, if there is one. */
   default @Nullable ShardReplica replica() {
     return null;

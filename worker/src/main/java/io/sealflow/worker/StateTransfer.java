@@ -264,8 +264,8 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     // A peer on its way to a switch point may need this replica's votes to get there.
     boolean hasFingerprint =
         owner.getState() instanceof Running
-            ? offered.fingerprint().equals(context.getFingerprint())
-            : context.isFingerprintCurrent(offered.fingerprint());
+            ? offered.getProgramFingerprint().equals(context.getFingerprint())
+            : context.isFingerprintCurrent(offered.getProgramFingerprint());
     return hasFingerprint
         && !ResumeOffsets.isExpired(context, offered.frontier(), offered.outputs())
         && (!(owner.getState() instanceof Running running)

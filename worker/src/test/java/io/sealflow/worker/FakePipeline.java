@@ -39,8 +39,21 @@ final class FakePipeline implements CompiledPipeline {
 
   private final OutputFilter filter;
 
+  /** The behavior with the runtime's libraries, or null if they make no difference. */
+  private final OutputFilter runtimeFilter;
+
   FakePipeline(OutputFilter filter) {
+    this(filter, null);
+  }
+
+  FakePipeline(OutputFilter filter, OutputFilter runtimeFilter) {
     this.filter = filter;
+    this.runtimeFilter = runtimeFilter;
+  }
+
+  @Override
+  public CompiledPipeline withRuntimeLibraries(int stage) {
+    return runtimeFilter == null ? null : new FakePipeline(runtimeFilter);
   }
 
   static LogGroup getOutput(int stage) {

@@ -70,6 +70,7 @@ final class WorkerCluster {
   private final Map<Integer, FakePipeline.OutputFilter> filters = new HashMap<>();
   private final Map<LogId, List<LogEntry>> computedEntries = new TreeMap<>();
   private final List<FakeRow> events = new ArrayList<>();
+  private FakePipeline.OutputFilter runtimeFilter;
   private boolean isTruncating = true;
   private long closedTime;
 
@@ -104,6 +105,11 @@ final class WorkerCluster {
 
   void setOutputFilter(int nodeId, FakePipeline.OutputFilter filter) {
     filters.put(nodeId, filter);
+  }
+
+  /** Sets the behavior with the runtime's libraries, for the workers that start from now on. */
+  void setRuntimeFilter(FakePipeline.OutputFilter filter) {
+    runtimeFilter = filter;
   }
 
   List<Integer> getShardNodes(int stage) {
@@ -314,7 +320,8 @@ final class WorkerCluster {
     FakePipeline pipeline =
         new FakePipeline(
             (stage, row) ->
-                filters.getOrDefault(id, FakePipeline.OutputFilter.IDENTITY).filterRow(stage, row));
+                filters.getOrDefault(id, FakePipeline.OutputFilter.IDENTITY).filterRow(stage, row),
+            runtimeFilter);
     ClusterMetadata metadata = control.followMetadata(node.loop());
     WorkerRole role =
         new WorkerRole(

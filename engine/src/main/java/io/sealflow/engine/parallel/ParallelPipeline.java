@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,9 @@ public final class ParallelPipeline implements AutoCloseable {
         new CallbackPolicy(
             settings.callbackTimeout(), List.of(), null, failure::completeExceptionally);
     List<ShardRunner.Resources> resources = new ArrayList<>();
+    // As on a worker, only one thread uses the static fields of a custom class.
+    List<CompiledPipeline> copies =
+        Stream.generate(pipeline::withPrivateClasses).limit(threadCount).toList();
     for (int index = 0; index < threadCount; index++) {
       var threads = Thread.ofPlatform().daemon().name("shards-" + index).factory();
       workers.add(new Worker(Executors.newSingleThreadExecutor(threads), new ArrayList<>()));
@@ -95,7 +99,9 @@ public final class ParallelPipeline implements AutoCloseable {
     for (int stage = 0; stage < topology.stages().size(); stage++) {
       runners.add(new ArrayList<>());
       for (int shard = 0; shard < countShards(topology.stages().get(stage)); shard++) {
-        var runner = new ShardRunner(pipeline, stage, shard, resources.get(workerIndex), settings);
+        var runner =
+            new ShardRunner(
+                copies.get(workerIndex), stage, shard, resources.get(workerIndex), settings);
         runners.getLast().add(runner);
         workers.get(workerIndex).runners.add(runner);
         workerIndex = (workerIndex + 1) % threadCount;

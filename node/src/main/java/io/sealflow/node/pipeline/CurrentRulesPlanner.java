@@ -8,6 +8,7 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Sink;
 import io.sealflow.model.load.InvalidPipelineException;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
@@ -66,6 +67,9 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
     if (names.isEmpty()) {
       return new Outcome.Unneeded();
     }
+    Bundles.requireCompatibleLibraries(
+        StoredPlans.read(planned).graph().getPipeline(),
+        ComponentJars.createClassLoader(planned.jars()));
     CheckedChange checked =
         CheckedChange.check(status, active, planned, CheckedChange.Overrides.NONE, emptySources);
     ReplacementClient.Change change = checked.change();

@@ -48,7 +48,7 @@ final class JarCompatibility {
     return next instanceof Component.Custom custom
         && custom.getName().equals(previous.getName())
         && !(Objects.equals(custom.className(), previous.className())
-            && custom.parameters().equals(previous.parameters()));
+            && custom.hasParameters(previous.parameters()));
   }
 
   private static @Nullable String findReason(

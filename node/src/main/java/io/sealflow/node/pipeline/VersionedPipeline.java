@@ -10,6 +10,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Translates between the cluster's ids and the list indexes of the active version's plan. */
 final class VersionedPipeline implements CompiledPipeline {
@@ -76,6 +77,12 @@ final class VersionedPipeline implements CompiledPipeline {
   @Override
   public CompiledPipeline withJars(List<byte[]> jars) {
     return new VersionedPipeline(planned.withJars(jars), versions);
+  }
+
+  @Override
+  public @Nullable CompiledPipeline withRuntimeLibraries(int stage) {
+    CompiledPipeline pipeline = planned.withRuntimeLibraries(stage - version.stages().start());
+    return pipeline == null ? null : new VersionedPipeline(pipeline, versions);
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
@@ -46,19 +47,36 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
   private static final String SERVICE_DIRECTORY = "META-INF/services/";
   private static final String ZONE_RULES_FILE = "META-INF/sealflow/zone-rules";
 
+  /** Where the libraries are searched that the runtime has, and the release of the rules lacked. */
+  private enum LaterLibraries {
+    HIDDEN,
+    AFTER_JARS,
+    BEFORE_JARS
+  }
+
   /** The contents of each file, in the order of the jars that have it. */
   private final Map<String, List<byte[]>> entries;
 
-  /** The loader for rules before V4, which prefers the runtime's classes; null if this is it. */
-  private final @Nullable ComponentJars legacyLoader;
+  /** Before V4 the runtime's classes precede those of the jars, and no call is rewritten. */
+  private final RuleVersion rules;
+
+  private final LaterLibraries laterLibraries;
+
+  /** The loaders of the same jars for other rules. */
+  private final Map<RuleVersion, ComponentJars> variants = new ConcurrentHashMap<>();
+
+  /** The result of {@link #replacesAnyLibraryClass}, once it is known. */
+  private volatile @Nullable Boolean hasLibraryClass;
 
   /** Read before the first class is defined. */
   private volatile @Nullable StoredZoneRules zoneRules;
 
-  private ComponentJars(Map<String, List<byte[]>> entries, @Nullable ComponentJars legacyLoader) {
+  private ComponentJars(
+      Map<String, List<byte[]>> entries, RuleVersion rules, LaterLibraries laterLibraries) {
     super("sealflow-components", ComponentJars.class.getClassLoader());
     this.entries = entries;
-    this.legacyLoader = legacyLoader;
+    this.rules = rules;
+    this.laterLibraries = laterLibraries;
   }
 
   /**
@@ -66,6 +84,41 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
    */
   public static ClassLoader createClassLoader(List<byte[]> jars) {
     return readJars(jars);
+  }
+
+  /** Corrected jars may be built for a later release than their plan, and use its libraries. */
+  public static ClassLoader createCorrectionLoader(List<byte[]> jars) {
+    return new ComponentJars(
+        readJars(jars).entries, RuleVersion.CURRENT, LaterLibraries.AFTER_JARS);
+  }
+
+  /**
+   * Returns a loader of the same jars that shares no class, and so no static field, with {@code
+   * classLoader}. Any other kind of loader is returned as it is.
+   */
+  public static ClassLoader copyLoader(ClassLoader classLoader) {
+    return classLoader instanceof ComponentJars loader
+        ? new ComponentJars(loader.entries, loader.rules, loader.laterLibraries)
+        : classLoader;
+  }
+
+  /** Returns a loader that lets earlier rules see all of the runtime's libraries, as 0.4.0 did. */
+  public static ClassLoader addLaterLibraries(ClassLoader classLoader) {
+    return classLoader instanceof ComponentJars loader
+        ? new ComponentJars(loader.entries, loader.rules, LaterLibraries.BEFORE_JARS)
+        : classLoader;
+  }
+
+  /**
+   * Returns whether {@link #addLaterLibraries} replaces a class of the jars under {@code rules}.
+   */
+  public static boolean holdsLaterLibrary(ClassLoader classLoader, RuleVersion rules) {
+    return !rules.isAtLeast(RuntimeLibraries.LATEST_RULES)
+        && classLoader instanceof ComponentJars loader
+        && loader
+            .getClassFiles()
+            .map(file -> loader.getParent().getResource(file.getKey()))
+            .anyMatch(resource -> RuntimeLibraries.isAddedAfter(resource, rules));
   }
 
   /** Appends a jar with this JDK's time zone rules, if {@code jars} need them and have none. */
@@ -94,7 +147,7 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   /**
    * Returns whether {@code nextJars} have the files of {@code jars}, and otherwise only further
-   * classes.
+   * classes that replace none of the runtime's.
    */
   public static boolean retainsCode(List<byte[]> jars, List<byte[]> nextJars) {
     ComponentJars files = readJars(jars);
@@ -102,21 +155,45 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
     return Stream.concat(
             files.entries.keySet().stream(),
             nextFiles.entries.keySet().stream()
-                .filter(name -> !name.endsWith(".class") && !name.equals(ZONE_RULES_FILE)))
+                .filter(name -> !name.endsWith(".class") || nextFiles.replacesLibraryClass(name))
+                .filter(name -> !name.equals(ZONE_RULES_FILE)))
         .filter(name -> !name.endsWith("/") && !name.equals(JarFile.MANIFEST_NAME))
-        .allMatch(name -> Arrays.equals(files.findFile(name), nextFiles.findFile(name)));
+        .allMatch(
+            name ->
+                Arrays.deepEquals(files.getVisibleCopies(name), nextFiles.getVisibleCopies(name)));
   }
 
-  /** Returns whether {@code jars} can compute other results by V4 than by earlier rules. */
-  public static boolean hasCorrectedResults(List<byte[]> jars) {
+  /** Only the first copy of a class is loaded, but {@link #getResources} returns every copy. */
+  private Object[] getVisibleCopies(String name) {
+    List<byte[]> copies = entries.getOrDefault(name, List.of());
+    return copies.stream().limit(name.endsWith(".class") ? 1 : copies.size()).toArray();
+  }
+
+  /** Refuses a component that uses a library of the runtime which cannot link to its jars. */
+  public static void requireCompatibleLibraries(String className, ClassLoader classLoader) {
+    if (classLoader instanceof ComponentJars loader && loader.replacesAnyLibraryClass()) {
+      MixedLibraries.requireResolvableLinks(loader, getClassFileName(className));
+    }
+  }
+
+  /**
+   * Returns whether {@code jars} can compute other results by the current rules than by {@code
+   * rules}.
+   */
+  public static boolean hasCorrectedResults(List<byte[]> jars, RuleVersion rules) {
     ComponentJars loader = readJars(jars);
-    return loader
-        .getClassFiles()
-        .anyMatch(
-            file ->
-                loader.getParent().getResource(file.getKey()) != null
-                    || PortableCalls.hasReplacedCall(file.getValue().getFirst())
-                    || PortableCalls.usesZoneIds(file.getValue().getFirst()));
+    List<String> fileNames = loader.getClassFiles().map(Map.Entry::getKey).toList();
+    if (rules.isAtLeast(RuleVersion.V5)) {
+      return false;
+    } else if (loader.hasClass(PortableCalls::mayReadProcessDefaults)
+        || loader.hasClass(bytes -> PortableCalls.hasCorrectedCall(bytes, rules))) {
+      return true;
+    } else if (!rules.isAtLeast(RuleVersion.V4)) {
+      return fileNames.stream().anyMatch(name -> loader.getParent().getResource(name) != null)
+          || loader.hasClass(PortableCalls::usesZoneIds);
+    }
+    return loader.replacesAnyLibraryClass()
+        && !MixedLibraries.findLinkedFiles(loader, fileNames).isEmpty();
   }
 
   /**
@@ -165,8 +242,9 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   /** Returns the variant of {@code classLoader} that reproduces the output of {@code rules}. */
   static ClassLoader selectLoader(ClassLoader classLoader, RuleVersion rules) {
-    return !rules.isAtLeast(RuleVersion.V4) && classLoader instanceof ComponentJars loader
-        ? Objects.requireNonNullElse(loader.legacyLoader, loader)
+    return classLoader instanceof ComponentJars loader && loader.rules != rules
+        ? loader.variants.computeIfAbsent(
+            rules, _ -> new ComponentJars(loader.entries, rules, loader.laterLibraries))
         : classLoader;
   }
 
@@ -175,7 +253,9 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
     if (!(classLoader instanceof ComponentJars loader)) {
       return null;
     }
-    return loader.hasCurrentRules() ? ProcessDefaults.PORTABLE : ProcessDefaults.MACHINE;
+    return loader.rules.isAtLeast(RuleVersion.V5)
+        ? ProcessDefaults.PORTABLE
+        : ProcessDefaults.MACHINE;
   }
 
   private static ComponentJars readJars(List<byte[]> jars) {
@@ -194,7 +274,7 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
         throw new InvalidComponentException(name + " is corrupt: " + exception, exception);
       }
     }
-    return new ComponentJars(entries, new ComponentJars(entries, null));
+    return new ComponentJars(entries, RuleVersion.CURRENT, LaterLibraries.HIDDEN);
   }
 
   /** Loads and initializes a class that implements {@link Component}. */
@@ -216,7 +296,8 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!precedesRuntime(getClassFileName(name))) {
+    String fileName = getClassFileName(name);
+    if (!precedesRuntime(fileName) && !copiesRuntimeClass(fileName) && !hidesFile(fileName)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
@@ -227,13 +308,15 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    byte[] bytes = findFile(getClassFileName(name));
+    String fileName = getClassFileName(name);
+    byte[] bytes =
+        copiesRuntimeClass(fileName) ? MixedLibraries.readFile(this, fileName) : findFile(fileName);
     if (bytes == null) {
       throw new ClassNotFoundException(name);
     }
     if (hasCurrentRules()) {
       installZoneRules();
-      bytes = PortableInstrumentation.instrumentClass(bytes, this);
+      bytes = PortableInstrumentation.instrumentClass(bytes, this, rules);
     }
     bytes = AbortInstrumentation.instrumentClass(bytes, this, CodeTransform.ACCEPT_ALL);
     return defineClass(name, bytes, 0, bytes.length);
@@ -259,7 +342,10 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   @Override
   public @Nullable URL getResource(String name) {
-    return precedesRuntime(name) ? createUrls(name).getFirst() : super.getResource(name);
+    if (precedesRuntime(name)) {
+      return createUrls(name).getFirst();
+    }
+    return hidesFile(name) ? null : super.getResource(name);
   }
 
   /** The runtime's providers of a service do not implement the jars' copy of its interface. */
@@ -268,9 +354,10 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
     boolean isOwnService =
         name.startsWith(SERVICE_DIRECTORY)
             && precedesRuntime(getClassFileName(name.substring(SERVICE_DIRECTORY.length())));
-    return isOwnService || precedesRuntime(name)
-        ? Collections.enumeration(createUrls(name))
-        : super.getResources(name);
+    return Collections.enumeration(
+        isOwnService || precedesRuntime(name)
+            ? createUrls(name)
+            : Collections.list(super.getResources(name)).stream().filter(this::isVisible).toList());
   }
 
   private List<URL> createUrls(String name) {
@@ -281,10 +368,58 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
   }
 
   private boolean hasCurrentRules() {
-    return legacyLoader != null;
+    return rules.isAtLeast(RuleVersion.V4);
   }
 
-  private boolean precedesRuntime(String fileName) {
+  private boolean isVisible(URL resource) {
+    return laterLibraries != LaterLibraries.HIDDEN
+        || !RuntimeLibraries.isAddedAfter(resource, rules);
+  }
+
+  /**
+   * Returns whether the runtime has {@code name} only in libraries that this loader must not see.
+   */
+  private boolean hidesFile(String name) {
+    if (rules.isAtLeast(RuntimeLibraries.LATEST_RULES)
+        || laterLibraries == LaterLibraries.BEFORE_JARS
+        || (laterLibraries == LaterLibraries.AFTER_JARS && !entries.containsKey(name))) {
+      return false;
+    }
+    List<URL> copies = getParent().resources(name).toList();
+    return !copies.isEmpty()
+        && copies.stream().allMatch(copy -> RuntimeLibraries.isAddedAfter(copy, rules));
+  }
+
+  /**
+   * Returns whether this loader defines its own copy of a library class that the jars lack, so that
+   * the copy links to the classes of the jars. The runtime's logger is always shared.
+   */
+  boolean copiesRuntimeClass(String fileName) {
+    return rules.isAtLeast(RuleVersion.V5)
+        && !entries.containsKey(fileName)
+        && !fileName.startsWith("org/slf4j/")
+        && replacesAnyLibraryClass()
+        && isLibraryFile(fileName);
+  }
+
+  boolean replacesLibraryClass(String fileName) {
+    return isClassFile(fileName) && precedesRuntime(fileName) && isLibraryFile(fileName);
+  }
+
+  private boolean replacesAnyLibraryClass() {
+    Boolean result = hasLibraryClass;
+    if (result == null) {
+      result = entries.keySet().stream().anyMatch(this::replacesLibraryClass);
+      hasLibraryClass = result;
+    }
+    return result;
+  }
+
+  private boolean isLibraryFile(String fileName) {
+    return RuntimeLibraries.findArtifact(getParent().getResource(fileName)) != null;
+  }
+
+  boolean precedesRuntime(String fileName) {
     return hasCurrentRules()
         && entries.containsKey(fileName)
         && SHARED_DIRECTORIES.stream().noneMatch(fileName::startsWith)
@@ -293,8 +428,13 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
 
   private Stream<Map.Entry<String, List<byte[]>>> getClassFiles() {
     return entries.entrySet().stream()
-        .filter(file -> file.getKey().endsWith(".class") && !file.getKey().startsWith("META-INF/"))
-        .filter(file -> precedesRuntime(file.getKey()));
+        .filter(file -> isClassFile(file.getKey()) && precedesRuntime(file.getKey()));
+  }
+
+  private static boolean isClassFile(String name) {
+    return name.endsWith(".class")
+        && !name.startsWith("META-INF/")
+        && !name.equals("module-info.class");
   }
 
   private boolean hasClass(Predicate<byte[]> predicate) {

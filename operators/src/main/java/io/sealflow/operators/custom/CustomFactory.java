@@ -3,6 +3,7 @@ package io.sealflow.operators.custom;
 import io.sealflow.api.Component;
 import io.sealflow.api.MergeableComponent;
 import io.sealflow.model.Component.Custom;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.InvalidComponentException;
 import io.sealflow.operators.OperatorFactory;
 import io.sealflow.operators.OperatorOptions;
@@ -108,7 +109,7 @@ public final class CustomFactory implements OperatorFactory {
 
   /** Returns whether an instance of {@code earlier} can use the state of one of {@code current}. */
   public static boolean acceptsParameters(Custom earlier, Custom current, ClassLoader classLoader) {
-    if (earlier.parameters().equals(current.parameters())) {
+    if (earlier.hasParameters(current.parameters())) {
       return true;
     }
     CustomFactory factory = load(current, classLoader);
@@ -228,14 +229,20 @@ public final class CustomFactory implements OperatorFactory {
 
   /** An instance with earlier parameters is created only if a record of their version arrives. */
   private Versioned<Supplier<Component>> createInstanceSuppliers(ComponentBinding binding) {
-    Map<Map<String, Object>, Component> instances = new HashMap<>();
-    instances.put(definition.parameters(), binding.instance);
+    Map<Object, Component> instances = new HashMap<>();
+    instances.put(getInstanceKey(definition), binding.instance);
     return definitions.mapValues(
         each ->
             () ->
                 instances.computeIfAbsent(
-                    each.parameters(),
-                    parameters -> configureEarlierInstance(binding, parameters)));
+                    getInstanceKey(each),
+                    _ -> configureEarlierInstance(binding, each.parameters())));
+  }
+
+  private static Object getInstanceKey(Custom custom) {
+    return custom.rules().isAtLeast(RuleVersion.V5)
+        ? Custom.describeParameters(custom.parameters())
+        : custom.parameters();
   }
 
   private Component configureEarlierInstance(

@@ -8,8 +8,8 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -17,6 +17,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a class of a component abortable. It polls {@link AbortPoints} at the start of each method
@@ -29,13 +31,22 @@ public final class AbortInstrumentation implements CodeTransform {
    * The methods of {@link AbortPoints} by the owner, name and parameter count that they replace.
    */
   private static final Map<String, String> REGEX_REPLACEMENTS =
-      Map.of(
-          "java/util/regex/Pattern.matcher/1", "createMatcher",
-          "java/util/regex/Matcher.reset/1", "resetMatcher",
-          "java/util/regex/Pattern.matches/2", "matchPattern",
-          "java/lang/String.matches/1", "matchString",
-          "java/lang/String.replaceAll/2", "replaceAll",
-          "java/lang/String.replaceFirst/2", "replaceFirst");
+      Map.ofEntries(
+          Map.entry("java/util/regex/Pattern.matcher/1", "createMatcher"),
+          Map.entry("java/util/regex/Matcher.reset/1", "resetMatcher"),
+          Map.entry("java/util/regex/Pattern.matches/2", "matchPattern"),
+          Map.entry("java/util/regex/Pattern.asPredicate/0", "createFindPredicate"),
+          Map.entry("java/util/regex/Pattern.asMatchPredicate/0", "createMatchPredicate"),
+          Map.entry("java/util/regex/Pattern.split/1", "splitText"),
+          Map.entry("java/util/regex/Pattern.split/2", "splitText"),
+          Map.entry("java/util/regex/Pattern.splitWithDelimiters/2", "splitWithDelimiters"),
+          Map.entry("java/util/regex/Pattern.splitAsStream/1", "splitAsStream"),
+          Map.entry("java/lang/String.matches/1", "matchString"),
+          Map.entry("java/lang/String.replaceAll/2", "replaceAll"),
+          Map.entry("java/lang/String.replaceFirst/2", "replaceFirst"),
+          Map.entry("java/lang/String.split/1", "splitText"),
+          Map.entry("java/lang/String.split/2", "splitText"),
+          Map.entry("java/lang/String.splitWithDelimiters/2", "splitWithDelimiters"));
 
   private final Set<Label> earlierLabels = new HashSet<>();
 
@@ -58,24 +69,27 @@ public final class AbortInstrumentation implements CodeTransform {
                     .cached()));
     try {
       CodeTransform tracking = new MutationInstrumentation(classFile.parse(classBytes), source);
-      return addPolls(classFile, classBytes, firstTransform.andThen(tracking));
+      return addPolls(classFile, classBytes, source, firstTransform.andThen(tracking));
     } catch (IllegalArgumentException _) {
       // A method near the size limit may still have space for the polls.
       MutationTracker.recordUntrackedClass();
     }
     try {
-      return addPolls(classFile, classBytes, firstTransform);
+      return addPolls(classFile, classBytes, source, firstTransform);
     } catch (IllegalArgumentException _) {
       return classBytes;
     }
   }
 
   private static byte[] addPolls(
-      ClassFile classFile, byte[] classBytes, CodeTransform firstTransform) {
+      ClassFile classFile, byte[] classBytes, ClassLoader source, CodeTransform firstTransform) {
     CodeTransform transform =
         firstTransform.andThen(CodeTransform.ofStateful(AbortInstrumentation::new));
-    return classFile.transformClass(
-        classFile.parse(classBytes), ClassTransform.transformingMethodBodies(transform));
+    byte[] pollingBytes =
+        classFile.transformClass(
+            classFile.parse(classBytes), ClassTransform.transformingMethodBodies(transform));
+    return PortableInstrumentation.replaceCalls(
+        pollingBytes, source, AbortInstrumentation::findRegexReplacement, "sealflow$regex$");
   }
 
   @Override
@@ -91,29 +105,29 @@ public final class AbortInstrumentation implements CodeTransform {
         && earlierLabels.contains(branch.target())) {
       addPoll(code);
     }
-    if (!(element instanceof InvokeInstruction call && replaceRegexCall(code, call))) {
-      code.with(element);
-    }
+    code.with(element);
   }
 
   private static void addPoll(CodeBuilder code) {
     code.invokestatic(ABORT_POINTS, "poll", ConstantDescs.MTD_void);
   }
 
-  /** Returns false, and writes nothing, if {@code call} does not start a match. */
-  private static boolean replaceRegexCall(CodeBuilder code, InvokeInstruction call) {
-    MethodTypeDesc type = call.typeSymbol();
+  /** Returns null if {@code method} does not start a match. */
+  private static @Nullable BiConsumer<CodeBuilder, Opcode> findRegexReplacement(
+      MemberRefEntry method) {
+    MethodTypeDesc type = MethodTypeDesc.ofDescriptor(method.type().stringValue());
     String replacement =
         REGEX_REPLACEMENTS.get(
-            call.owner().asInternalName() + "." + call.name() + "/" + type.parameterCount());
+            method.owner().asInternalName() + "." + method.name() + "/" + type.parameterCount());
     if (replacement == null) {
-      return false;
+      return null;
     }
-    boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
-    code.invokestatic(
-        ABORT_POINTS,
-        replacement,
-        isStatic ? type : type.insertParameterTypes(0, call.owner().asSymbol()));
-    return true;
+    return (code, opcode) ->
+        code.invokestatic(
+            ABORT_POINTS,
+            replacement,
+            opcode == Opcode.INVOKESTATIC
+                ? type
+                : type.insertParameterTypes(0, method.owner().asSymbol()));
   }
 }

@@ -3,8 +3,11 @@ package io.sealflow.operators.guard;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MutableCallSite;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The methods that {@link AbortInstrumentation} calls from component code. While no callback is
@@ -14,6 +17,9 @@ public final class AbortPoints {
   private static final MutableCallSite ARMED_SITE =
       new MutableCallSite(MethodHandles.constant(boolean.class, false));
   private static final MethodHandle IS_ARMED = ARMED_SITE.dynamicInvoker();
+
+  /** Such an expression cannot backtrack, and {@link String#split} does not even compile most. */
+  private static final int MAX_LINEAR_REGEX_LENGTH = 2;
 
   /** Only the watchdog's thread uses it. */
   private static boolean isArmed;
@@ -73,6 +79,46 @@ public final class AbortPoints {
 
   public static String replaceFirst(String text, String regex, String replacement) {
     return createMatcher(Pattern.compile(regex), text).replaceFirst(replacement);
+  }
+
+  public static Predicate<String> createFindPredicate(Pattern pattern) {
+    Objects.requireNonNull(pattern);
+    return text -> createMatcher(pattern, text).find();
+  }
+
+  public static Predicate<String> createMatchPredicate(Pattern pattern) {
+    Objects.requireNonNull(pattern);
+    return text -> createMatcher(pattern, text).matches();
+  }
+
+  public static String[] splitText(Pattern pattern, CharSequence text) {
+    return splitText(pattern, text, 0);
+  }
+
+  public static String[] splitText(Pattern pattern, CharSequence text, int limit) {
+    return pattern.split(new PollingText(text), limit);
+  }
+
+  public static String[] splitText(String text, String regex) {
+    return splitText(text, regex, 0);
+  }
+
+  public static String[] splitText(String text, String regex, int limit) {
+    return regex.length() <= MAX_LINEAR_REGEX_LENGTH
+        ? text.split(regex, limit)
+        : splitText(Pattern.compile(regex), text, limit);
+  }
+
+  public static String[] splitWithDelimiters(Pattern pattern, CharSequence text, int limit) {
+    return pattern.splitWithDelimiters(new PollingText(text), limit);
+  }
+
+  public static String[] splitWithDelimiters(String text, String regex, int limit) {
+    return splitWithDelimiters(Pattern.compile(regex), text, limit);
+  }
+
+  public static Stream<String> splitAsStream(Pattern pattern, CharSequence text) {
+    return pattern.splitAsStream(new PollingText(text));
   }
 
   static void setArmed(boolean armed) {

@@ -1,9 +1,12 @@
 package io.sealflow.operators.guard;
 
+import io.sealflow.model.RuleVersion;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.FieldRefEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.constant.ClassDesc;
@@ -46,8 +49,27 @@ public final class PortableCalls {
           "java/time/(ZoneId|ZonedDateTime|format/DateTimeFormatter\\w*|zone/\\w+).class");
   private static final Pattern TIME_ZONE_CLASS =
       compilePatterns("java/util/(Simple)?TimeZone.class");
+  private static final Pattern LOCALIZED_CLASS =
+      compilePatterns(
+          "java/(text|sql|time/format|lang/reflect)/\\w+.class",
+          "java/util/(Date|\\w*Calendar|Scanner|Formatter|Locale|Currency|ResourceBundle).class",
+          "java/(time/Clock|io/Print(Stream|Writer)).class");
   private static final Pattern STRING_FORMAT =
       compilePatterns("java/lang/String.(format:Ljava/lang/String;|formatted:).*");
+
+  /** The methods of {@link OrderedCollections} that have the type of the replaced one. */
+  private static final Map<String, Pattern> ORDERED_COPIES =
+      Map.of(
+          "createSet", compilePatterns("java/util/Set.of:\\[Ljava/lang/Object;"),
+          "copySet", compilePatterns("java/util/Set.copyOf:.*"),
+          "createMapOfEntries", compilePatterns("java/util/Map.ofEntries:.*"),
+          "copyMap", compilePatterns("java/util/Map.copyOf:.*"),
+          "toUnmodifiableSet", compilePatterns("java/util/stream/Collectors.toUnmodifiableSet:"),
+          "toUnmodifiableMap", compilePatterns("java/util/stream/Collectors.toUnmodifiableMap:.*"));
+
+  private static final Pattern UNORDERED_FACTORY =
+      compilePatterns(
+          "java/util/Set.of:(Ljava/lang/Object;){2,}", "java/util/Map.of:(Ljava/lang/Object;){4,}");
 
   /** Methods with an overload that takes the default as a last parameter, by its type. */
   private static final Map<Class<?>, Pattern> OVERLOADS =
@@ -98,19 +120,72 @@ public final class PortableCalls {
     return findUsedClassFiles(classBytes).anyMatch(ZONED_CLASS.asMatchPredicate());
   }
 
+  /** Returns whether the JDK may read the {@link ProcessDefaults} for {@code classBytes}. */
+  public static boolean mayReadProcessDefaults(byte[] classBytes) {
+    return findUsedClassFiles(classBytes).anyMatch(LOCALIZED_CLASS.asMatchPredicate())
+        || getMethods(classBytes).anyMatch(method -> matchesMethod(STRING_FORMAT, method));
+  }
+
   public static boolean usesTimeZones(byte[] classBytes) {
     return findUsedClassFiles(classBytes).anyMatch(TIME_ZONE_CLASS.asMatchPredicate());
   }
 
-  public static boolean hasReplacedCall(byte[] classBytes) {
-    return getConstants(classBytes, MethodRefEntry.class)
-        .anyMatch(method -> findReplacement(method) != null);
+  /**
+   * Returns whether the current rules replace a call in {@code classBytes} that {@code rules} keep.
+   */
+  public static boolean hasCorrectedCall(byte[] classBytes, RuleVersion rules) {
+    CallReplacements current = getReplacements(RuleVersion.CURRENT);
+    CallReplacements earlier = getReplacements(rules);
+    return getMethods(classBytes)
+        .anyMatch(
+            method ->
+                current.findReplacement(method) != null && earlier.findReplacement(method) == null);
   }
 
-  /** Returns the writer of the code that replaces a call with a given opcode, or null. */
-  static @Nullable BiConsumer<CodeBuilder, Opcode> findReplacement(MethodRefEntry method) {
+  static CallReplacements getReplacements(RuleVersion rules) {
+    return method -> {
+      var added = rules.isAtLeast(RuleVersion.V5) ? findReplacementSinceV5(method) : null;
+      return added == null && rules.isAtLeast(RuleVersion.V4) ? findReplacement(method) : added;
+    };
+  }
+
+  static Stream<MemberRefEntry> getMethods(byte[] classBytes) {
+    return getConstants(classBytes, MemberRefEntry.class)
+        .filter(member -> !(member instanceof FieldRefEntry));
+  }
+
+  private static @Nullable BiConsumer<CodeBuilder, Opcode> findReplacementSinceV5(
+      MemberRefEntry method) {
+    ClassDesc owner = ClassDesc.of(OrderedCollections.class.getName());
+    MethodTypeDesc type = MethodTypeDesc.ofDescriptor(method.type().stringValue());
+    if (matchesMethod(DEFAULT_SETTER, method)) {
+      // A changed default would reach other components, and outlast the jar until a restart.
+      return (code, _) -> type.parameterList().forEach(_ -> code.pop());
+    }
+    for (var copy : ORDERED_COPIES.entrySet()) {
+      if (matchesMethod(copy.getValue(), method)) {
+        return (code, _) -> code.invokestatic(owner, copy.getKey(), type);
+      }
+    }
+    if (!matchesMethod(UNORDERED_FACTORY, method)) {
+      return null;
+    }
+    return (code, _) -> {
+      code.loadConstant(type.parameterCount()).anewarray(ConstantDescs.CD_Object);
+      for (int index = type.parameterCount() - 1; index >= 0; index--) {
+        // Moves the argument below the array into it.
+        code.dup_x1().swap().loadConstant(index).swap().aastore();
+      }
+      code.invokestatic(
+          owner,
+          "create" + type.returnType().displayName(),
+          MethodTypeDesc.of(type.returnType(), ConstantDescs.CD_Object.arrayType()));
+    };
+  }
+
+  private static @Nullable BiConsumer<CodeBuilder, Opcode> findReplacement(MemberRefEntry method) {
     String name = method.name().stringValue();
-    MethodTypeDesc type = method.typeSymbol();
+    MethodTypeDesc type = MethodTypeDesc.ofDescriptor(method.type().stringValue());
     if (matchesMethod(INEXACT_MATH, method)) {
       return (code, _) -> code.invokestatic(ClassDesc.of("java.lang.StrictMath"), name, type);
     }
@@ -126,10 +201,6 @@ public final class PortableCalls {
       String descriptor = "(Ljava/lang/String;[Ljava/lang/Object;)Ljava/lang/String;";
       return (code, _) ->
           code.invokestatic(DEFAULTS, "formatString", MethodTypeDesc.ofDescriptor(descriptor));
-    }
-    if (matchesMethod(DEFAULT_SETTER, method)) {
-      // A changed default would reach other components, and outlast the jar until a restart.
-      return (code, _) -> type.parameterList().forEach(_ -> code.pop());
     }
     if (matchesMethod(DEFAULT_GETTER, method)) {
       return (code, opcode) -> {
@@ -168,7 +239,7 @@ public final class PortableCalls {
     }
   }
 
-  private static boolean matchesMethod(Pattern pattern, MethodRefEntry method) {
+  private static boolean matchesMethod(Pattern pattern, MemberRefEntry method) {
     String type = method.type().stringValue();
     String parameters = type.substring(1, type.indexOf(')'));
     return pattern

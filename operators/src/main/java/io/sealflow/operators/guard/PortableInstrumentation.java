@@ -1,5 +1,6 @@
 package io.sealflow.operators.guard;
 
+import io.sealflow.model.RuleVersion;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;
@@ -13,10 +14,10 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
-import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDesc;
@@ -31,29 +32,47 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Applies {@link PortableCalls} to the calls and method references of one class. */
+/** Applies {@link CallReplacements} to the calls and method references of one class. */
 public final class PortableInstrumentation {
   private static final int BRIDGE_FLAGS =
       ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
 
   private final ClassModel model;
+  private final CallReplacements replacements;
+  private final String bridgePrefix;
   private final List<Consumer<ClassBuilder>> bridges = new ArrayList<>();
 
-  private PortableInstrumentation(ClassModel model) {
+  private PortableInstrumentation(
+      ClassModel model, CallReplacements replacements, String bridgePrefix) {
     this.model = model;
+    this.replacements = replacements;
+    this.bridgePrefix = bridgePrefix;
   }
 
-  /** {@code source} supplies the class files of the types that the class uses. */
-  public static byte[] instrumentClass(byte[] classBytes, ClassLoader source) {
-    if (!PortableCalls.hasReplacedCall(classBytes)) {
+  /**
+   * Applies the {@link PortableCalls} of {@code rules}.
+   *
+   * @param source supplies the class files of the types that the class uses
+   */
+  public static byte[] instrumentClass(byte[] classBytes, ClassLoader source, RuleVersion rules) {
+    return replaceCalls(
+        classBytes, source, PortableCalls.getReplacements(rules), "sealflow$portable$");
+  }
+
+  static byte[] replaceCalls(
+      byte[] classBytes, ClassLoader source, CallReplacements replacements, String bridgePrefix) {
+    if (PortableCalls.getMethods(classBytes)
+        .allMatch(method -> replacements.findReplacement(method) == null)) {
       return classBytes;
     }
     // A library may name an absent optional dependency, whose code then never runs.
     ClassHierarchyResolver resolver =
         ClassHierarchyResolver.ofResourceParsing(source)
-            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object));
+            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object))
+            .cached();
     ClassFile classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
-    var rewriter = new PortableInstrumentation(classFile.parse(classBytes));
+    var rewriter =
+        new PortableInstrumentation(classFile.parse(classBytes), replacements, bridgePrefix);
     return classFile.transformClass(
         rewriter.model,
         new ClassTransform() {
@@ -98,17 +117,17 @@ public final class PortableInstrumentation {
         : argument.constantValue();
   }
 
-  private static Optional<BiConsumer<CodeBuilder, Opcode>> findReplacement(MemberRefEntry member) {
-    return member instanceof MethodRefEntry method
-        ? Optional.ofNullable(PortableCalls.findReplacement(method))
-        : Optional.empty();
+  private Optional<BiConsumer<CodeBuilder, Opcode>> findReplacement(MemberRefEntry member) {
+    return member instanceof FieldRefEntry
+        ? Optional.empty()
+        : Optional.ofNullable(replacements.findReplacement(member));
   }
 
   private ConstantDesc addBridge(MethodHandleEntry handle, BiConsumer<CodeBuilder, Opcode> writer) {
     MethodTypeDesc type = handle.asSymbol().invocationType();
     Opcode opcode =
         switch (handle.asSymbol().kind()) {
-          case STATIC -> Opcode.INVOKESTATIC;
+          case STATIC, INTERFACE_STATIC -> Opcode.INVOKESTATIC;
           case CONSTRUCTOR -> Opcode.INVOKESPECIAL;
           default -> Opcode.INVOKEVIRTUAL;
         };
@@ -123,7 +142,7 @@ public final class PortableInstrumentation {
           writer.accept(code, opcode);
           code.return_(TypeKind.from(type.returnType()));
         };
-    String name = "sealflow$portable$" + bridges.size();
+    String name = bridgePrefix + bridges.size();
     bridges.add(builder -> builder.withMethodBody(name, type, BRIDGE_FLAGS, body));
     Kind kind = model.flags().has(AccessFlag.INTERFACE) ? Kind.INTERFACE_STATIC : Kind.STATIC;
     return MethodHandleDesc.ofMethod(kind, model.thisClass().asSymbol(), name, type);

@@ -60,7 +60,50 @@ class ComponentJarsTest {
   void resultDependsOnlyOnTheJars(String expression, String expected) throws Exception {
     List<byte[]> jars = compileJar(expression);
     assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
-    assertThat(ComponentJars.hasCorrectedResults(jars)).isTrue();
+    assertThat(ComponentJars.hasCorrectedResults(jars, RuleVersion.V3)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      Map.of(5, 0, 1, 0, 4, 0, 2, 0, 3, 0).keySet() | [5, 1, 4, 2, 3]
+      Map.ofEntries(Map.entry(3, 1), Map.entry(1, 2), Map.entry(4, 3), Map.entry(2, 4)) | {3=1, 1=2, 4=3, 2=4}
+      Set.of(5, 1, 4, 2, 3) | [5, 1, 4, 2, 3]
+      Set.of(5, 1, 4, 2, 3, 11, 6, 10, 7, 9, 8) | [5, 1, 4, 2, 3, 11, 6, 10, 7, 9, 8]
+      Stream.of(List.of(5, 1, 5, 4, 2, 3)).map(Set::copyOf).toList() | [[5, 1, 4, 2, 3]]
+      Map.copyOf(Map.of(5, 0, 1, 0, 4, 0, 2, 0, 3, 0)).keySet() | [5, 1, 4, 2, 3]
+      Stream.of(5, 1, 4, 2, 3).collect(Collectors.toUnmodifiableSet()) | [5, 1, 4, 2, 3]
+      Stream.of(5, 1, 4, 2, 3).collect(Collectors.toUnmodifiableMap(x -> x, x -> 0)).keySet() | [5, 1, 4, 2, 3]
+      Stream.of(5, 1, 4, 2, 5).collect(Collectors.toUnmodifiableMap(x -> x, x -> 1, Integer::sum)) | {5=2, 1=1, 4=1, 2=1}
+      """)
+  void immutableCollectionsKeepTheOrderOfTheirArguments(String expression, String expected)
+      throws Exception {
+    List<byte[]> jars = compileJar(expression);
+    assertThat(evaluateInTurkish(jars, RuleVersion.CURRENT)).isEqualTo(expected);
+    assertThat(ComponentJars.hasCorrectedResults(jars, RuleVersion.V4)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      Map.of(1, 0, 2, 0).get(null) | NullPointerException
+      Set.of(1, 2).contains(null) | NullPointerException
+      Set.of(1, 1) | IllegalArgumentException
+      Map.of(1, 0, 1, 0) | IllegalArgumentException
+      Map.of(1, 0, 2, 0).remove(3) | UnsupportedOperationException
+      Stream.of(1, 1).collect(Collectors.toUnmodifiableMap(x -> x, x -> 0)) | IllegalStateException
+      """)
+  void immutableCollectionsFailAsThoseOfTheJdk(String expression, String expected)
+      throws Exception {
+    List<byte[]> jars = compileJar(expression);
+    for (RuleVersion rules : List.of(RuleVersion.V4, RuleVersion.CURRENT)) {
+      Throwable failure = catchThrowable(() -> evaluateInTurkish(jars, rules)).getCause();
+      assertThat(failure.getClass().getSimpleName()).isEqualTo(expected);
+    }
   }
 
   /** The deploying JDK had another offset for Paris, one further zone, and no Tokyo. */

@@ -78,6 +78,8 @@ class ProcessDefaultsTest {
   void theJdkReadsPortableDefaultsForAJar(String expression, String expected) throws IOException {
     assertThat(runComponent(expression, RuleVersion.CURRENT))
         .containsExactly(Map.of("configured", expected, "computed", expected));
+    assertThat(ComponentJars.hasCorrectedResults(List.of(compileJar(expression)), RuleVersion.V4))
+        .isTrue();
   }
 
   @Test
@@ -86,6 +88,20 @@ class ProcessDefaultsTest {
 
     assertThat(runComponent("Locale.getDefault() + TimeZone.getDefault().getID()", RuleVersion.V3))
         .containsExactly(Map.of("configured", expected, "computed", expected));
+  }
+
+  @Test
+  void jarOfReleaseWithoutProcessDefaultsKeepsWhatItHasSet() throws IOException {
+    String expression =
+        "Optional.of(0L).map(time -> { if (System.clearProperty(\"subject.zone\") != null) { TimeZone.setDefault(TimeZone.getTimeZone(\"GMT+5\")); } return \"%tH\".formatted(time); }).get()";
+    System.setProperty("subject.zone", "unset");
+    try {
+      assertThat(runComponent(expression, RuleVersion.V4))
+          .containsExactly(Map.of("configured", "05", "computed", "05"));
+    } finally {
+      restoreDefaults();
+      TimeZone.setDefault(ProcessDefaults.MACHINE.timeZone());
+    }
   }
 
   @Test

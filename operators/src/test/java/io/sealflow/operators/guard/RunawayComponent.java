@@ -8,10 +8,16 @@ import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Emits each record, after misbehaving in the way that the record's name selects. */
 public final class RunawayComponent implements Component {
+  private static final String REGEX = "(a+)+\\1b";
+  private static final Pattern PATTERN = Pattern.compile(REGEX);
+  private static final String TEXT = "a".repeat(200) + "!";
+
   private InputField name;
   private Output out;
   private long result;
@@ -41,9 +47,23 @@ public final class RunawayComponent implements Component {
       case "string" -> result = "ab\u20ac".repeat(Integer.MAX_VALUE / 4).length();
       case "lock" -> acquireLock();
       case "throw" -> throw new IllegalArgumentException("an ordinary failure");
-      default -> {}
+      default -> matchText(row.getString(name));
     }
     out.emit();
+  }
+
+  private void matchText(String method) {
+    switch (method) {
+      case "predicate" -> result = Stream.of(TEXT).filter(PATTERN.asPredicate()).count();
+      case "match-predicate" -> result = Stream.of(TEXT).filter(PATTERN.asMatchPredicate()).count();
+      case "reference" ->
+          result = Stream.of(TEXT).map(PATTERN::matcher).filter(it -> it.find()).count();
+      case "string-reference" -> result = Stream.of(REGEX).filter(TEXT::matches).count();
+      case "split" -> result = TEXT.split(REGEX).length;
+      case "split-stream" -> result = PATTERN.splitAsStream(TEXT).toList().size();
+      case "split-delimiters" -> result = TEXT.splitWithDelimiters(REGEX, 0).length;
+      default -> {}
+    }
   }
 
   private void runLoop() {

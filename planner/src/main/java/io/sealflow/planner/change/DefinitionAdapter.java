@@ -49,7 +49,8 @@ final class DefinitionAdapter {
   boolean isCurrent(EarlierDefinition definition) {
     return hasEqualSyntax(definition.condition(), current.condition())
         && hasEqualSyntax(definition.results(), current.results())
-        && definition.parameters().equals(current.parameters())
+        && Component.Custom.describeParameters(definition.parameters())
+            .equals(Component.Custom.describeParameters(current.parameters()))
         && definition.inputConditions().isEmpty();
   }
 

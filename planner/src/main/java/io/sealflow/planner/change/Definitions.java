@@ -337,6 +337,10 @@ final class Definitions {
       case Expression.FieldReference reference -> describeField.apply(reference.field().name());
       case Expression.Literal literal when constants == Constants.IGNORED -> literal.type();
 
+      case Component.Custom custom ->
+          List.of(
+              describeRecord(custom, Set.of("parameters"), describePart),
+              Component.Custom.describeParameters(custom.parameters()));
       case Record record -> describeRecord(record, Set.of(), describePart);
       case List<?> list -> list.stream().map(describePart).toList();
       default -> value;

@@ -250,7 +250,7 @@ final class RecordVersionPlanner {
     return before.hasState(name)
         && before.getComponent(name) instanceof Component.Custom previous
         && after.getComponent(name) instanceof Component.Custom next
-        && !previous.parameters().equals(next.parameters())
+        && !previous.hasParameters(next.parameters())
         && getTimeToLiveMillis(before, previous) != getTimeToLiveMillis(after, next);
   }
 
@@ -390,7 +390,8 @@ final class RecordVersionPlanner {
   private static Object describeSyntax(Component component) {
     EarlierDefinition definition = EarlierDefinition.of(0, component);
     return List.of(
-        Definitions.describeSyntax(definition, Set.of("parameters")), definition.parameters());
+        Definitions.describeSyntax(definition, Set.of("parameters")),
+        Component.Custom.describeParameters(definition.parameters()));
   }
 
   /** Only a confluent {@code when} can differ between the records of an unordered component. */

@@ -58,8 +58,7 @@ public final class RuleCorrections {
           .filter(source -> source.seal() != null && source.seal().window() != null)
           .forEach(source -> names.add(source.name()));
     }
-    if (!pipeline.rules().isAtLeast(RuleVersion.V4)
-        && ComponentJars.hasCorrectedResults(before.jars())) {
+    if (ComponentJars.hasCorrectedResults(before.jars(), pipeline.rules())) {
       pipeline.components().stream()
           .filter(Component.Custom.class::isInstance)
           .forEach(each -> names.add(each.getName()));

@@ -6,6 +6,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The code of a planned pipeline. The planner implements it and the runtime calls it. */
 public interface CompiledPipeline {
@@ -43,6 +44,19 @@ public interface CompiledPipeline {
 
   /** Returns this plan with the custom classes of {@code jars}, which must read the same fields. */
   default CompiledPipeline withJars(List<byte[]> jars) {
+    return this;
+  }
+
+  /**
+   * Returns this plan as release 0.4.0 ran it, with the runtime's libraries in place of those in
+   * the jars of an earlier deployment. Returns null if {@code stage} would run the same classes.
+   */
+  default @Nullable CompiledPipeline withRuntimeLibraries(int stage) {
+    return null;
+  }
+
+  /** Returns this plan with its own copy of the jars' classes, and so of their static fields. */
+  default CompiledPipeline withPrivateClasses() {
     return this;
   }
 

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.api.Component;
+import io.sealflow.api.Configuration;
+import io.sealflow.api.Output;
+import io.sealflow.api.Row;
+import io.sealflow.api.State;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.engine.parallel.ParallelPipeline;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.planner.Bundles;
@@ -18,15 +24,22 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.testkit.oracle.Oracle;
 import io.sealflow.testkit.oracle.Tuple;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -66,6 +79,63 @@ class ParallelPipelineTest {
     Map<String, List<Tuple>> sinks = readSinks(compiled.getTopology());
     var result = oracle.addRecordedOrders(sinks).evaluatePipeline();
     assertThat(result.findViolations(analysis.pipeline(), sinks)).as(text).isEmpty();
+  }
+
+  /** Emits the number of threads that have used its static field. */
+  public static final class ThreadCounter implements Component {
+    private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+    private Output output;
+
+    @Override
+    public void configure(Configuration configuration) {
+      output = configuration.getOutput("out");
+    }
+
+    @Override
+    public void onRecord(Row row, State state) {
+      THREADS.add(Thread.currentThread());
+      output.setLong(output.getField("thread_count"), THREADS.size()).emit();
+    }
+  }
+
+  @Test
+  void threadsShareNoStaticFieldOfAJar() throws IOException {
+    String text =
+        """
+        pipeline: threads
+        sources:
+          events: {fields: {id: int64}}
+        components:
+          counter:
+            type: custom
+            class: %s
+            inputs: {events: events}
+            outputs: {out: {thread_count: int64}}
+            paths: [{from: events, to: out, label: CW, gate: [id]}]
+        sinks: [counter.out]
+        """
+            .formatted(ThreadCounter.class.getName());
+    String fileName = ThreadCounter.class.getName().replace('.', '/') + ".class";
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar);
+        InputStream input = getClass().getClassLoader().getResourceAsStream(fileName)) {
+      zip.putNextEntry(new ZipEntry(fileName));
+      input.transferTo(zip);
+    }
+    CompiledPipeline compiled =
+        new PipelineCompiler()
+            .compile(
+                Bundles.create(
+                    new PipelineFiles("pipeline.yaml", text, Map.of()),
+                    List.of(jar.toByteArray()),
+                    Map.of("shards", "6")));
+
+    runPipeline(compiled, new Random(1));
+
+    assertThat(logs).hasSizeGreaterThan(2);
+    assertThat(readSinks(compiled.getTopology()).get("counter.out"))
+        .extracting(row -> row.get(0))
+        .containsOnly(1L);
   }
 
   private List<RandomWorkload> runPipeline(CompiledPipeline compiled, Random random)

@@ -452,6 +452,12 @@ public final class CheckpointStore {
     }
   }
 
+  /** Returns the revision of the stored manifest, or 0 without an intact one. */
+  public int readManifestRevision() {
+    StoredRecord record = readRecord(MANIFEST_NAME);
+    return record == null ? 0 : record.revision;
+  }
+
   private @Nullable Manifest readManifest(String name) {
     StoredRecord record = readRecord(name);
     return record == null

@@ -52,7 +52,7 @@ public final class CheckpointUpload {
       CheckpointStore store,
       List<ArchivedCheckpoint.File> archivedFiles) {
     Manifest manifest = store.getManifest();
-    if (manifest == null || !shard.isFingerprintCurrent(manifest.fingerprint())) {
+    if (manifest == null || !shard.isFingerprintCurrent(manifest.getProgramFingerprint())) {
       throw new ArchiveException(shard.getDescription() + " has no current checkpoint");
     }
     var position =

@@ -26,6 +26,9 @@ public record Manifest(
     @SinceRevision(3) boolean hasNamedSections,
     @SinceRevision(3) List<String> settledComponents,
     @SinceRevision(3) List<LogDependency> dependencies) {
+  /** Ends the fingerprint if the jars' libraries have run where release 0.4.0 would run its own. */
+  public static final String LIBRARY_MARK = "@jars";
+
   /** An immutable file with its CRC-32C. */
   public record StoredFile(String name, long sizeBytes, int checksum) {
     boolean hasSameContents(StoredFile other) {
@@ -41,10 +44,22 @@ public record Manifest(
     return files.stream().map(StoredFile::name).toList();
   }
 
-  /** The result is not settled, because it may hold records for a corrected jar. */
+  public boolean hasLibraryMark() {
+    return fingerprint.endsWith(LIBRARY_MARK);
+  }
+
+  /** Returns the fingerprint without {@link #LIBRARY_MARK}. */
+  public String getProgramFingerprint() {
+    return fingerprint.replace(LIBRARY_MARK, "");
+  }
+
+  /** After another decision the result is not settled: it may hold records for a corrected jar. */
   public Manifest withFingerprint(String newFingerprint) {
+    boolean isSameProgram =
+        newFingerprint.replace(LIBRARY_MARK, "").equals(getProgramFingerprint());
+    List<String> settled = isSameProgram ? settledComponents : List.of();
     return new Manifest(
-        newFingerprint, frontier, outputs, files, hasNamedSections, List.of(), dependencies);
+        newFingerprint, frontier, outputs, files, hasNamedSections, settled, dependencies);
   }
 
   public long getSizeBytes() {

@@ -203,7 +203,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   /** A replica that took no part in the switch may hold an earlier or a later checkpoint. */
   @Override
   public boolean isUsable(@Nullable Manifest manifest) {
-    if (manifest == null || !manifest.fingerprint().equals(context.getFingerprint())) {
+    if (manifest == null || !manifest.getProgramFingerprint().equals(context.getFingerprint())) {
       return false;
     }
     if (!context.getShards().getLatestShards().contains(context.id().shard())) {

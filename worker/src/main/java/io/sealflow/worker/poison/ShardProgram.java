@@ -114,7 +114,7 @@ public record ShardProgram(
   private static DecisionCounts countDecisions(ShardContext context, Manifest manifest) {
     for (int known = context.getPoisonDecisions().size(); known >= 0; known--) {
       for (int applied = known; applied >= 0; applied--) {
-        if (manifest.fingerprint().equals(context.getFingerprint(applied, known))) {
+        if (manifest.getProgramFingerprint().equals(context.getFingerprint(applied, known))) {
           return new DecisionCounts(applied, known);
         }
       }
