@@ -21,6 +21,7 @@ Removing the shortcut altogether delayed the first seal of a sparse live feed by
 | **Arrivals end a vote as before; a pause only if the jump fits the feed** | Chosen. It fits if it is within the pause plus eight average gaps for each of its events, or if 64 events or half of all confirm it |
 
 A first version allowed eight gaps for the whole vote. The last 39 events of an hourly feed then never counted.
+A second measured the gaps only after the first confirmed time, so it knew none in a backlog of one batch. The older case `kafka-declared-partition-expires` showed that.
 
 **Cost.** A dense feed that ends with a single far event closes its last windows only when the pause is as long as that jump, or at the end of its input. A new session does not know the gaps of the earlier one, so its first jump needs a successor.
 

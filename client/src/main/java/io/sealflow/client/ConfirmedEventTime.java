@@ -148,7 +148,7 @@ public final class ConfirmedEventTime {
     futureTimes.clear();
     areWriteTimesBounds = !isAfterWrite;
     boolean isCurrent = time >= subtractLateness(nowMillis);
-    history.addEvent(filter.getConfirmedTime());
+    history.addEvent(time);
     boolean isFeedCurrent =
         firstCurrentTime != SealMap.CLOSED && filter.getConfirmedTime() >= firstCurrentTime;
     if (isCurrent && isFeedCurrent) {

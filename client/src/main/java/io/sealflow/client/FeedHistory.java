@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import io.sealflow.protocol.seal.SealMap;
+import java.util.Arrays;
 
 /**
  * How far the event time of a producer has advanced for each event. A pause after a jump says
@@ -14,22 +15,20 @@ final class FeedHistory {
   private static final int MAX_GAP_FACTOR = 8;
 
   private final boolean hasEarlierSession;
-  private long eventCount;
-  private long baseTime = SealMap.OPEN;
 
-  /** The number of events that preceded the confirmation of {@link #baseTime}. */
-  private long baseEventCount;
+  /** Their median is the start of the feed, even if one is an outlier. */
+  private final long[] firstTimes = new long[3];
+
+  private long eventCount;
 
   /** {@code hasEarlierSession} says whether an unknown number of events has led to a seal. */
   FeedHistory(boolean hasEarlierSession) {
     this.hasEarlierSession = hasEarlierSession;
   }
 
-  /** Counts an event, before which {@code confirmedTime} was the highest time that counted. */
-  void addEvent(long confirmedTime) {
-    if (baseTime == SealMap.OPEN) {
-      baseTime = confirmedTime;
-      baseEventCount = eventCount;
+  void addEvent(long time) {
+    if (eventCount < firstTimes.length) {
+      firstTimes[(int) eventCount] = time;
     }
     eventCount++;
   }
@@ -44,10 +43,19 @@ final class FeedHistory {
         || (!hasEarlierSession && voteCount >= earlierCount)) {
       return true;
     }
-    long advanceCount = baseTime == SealMap.OPEN ? 0 : earlierCount - baseEventCount;
-    double averageAdvanceMillis =
-        advanceCount <= 0 ? 0 : Math.max(0, ((double) confirmedTime - baseTime) / advanceCount);
     double jumpMillis = (double) filter.findVotedTime() - confirmedTime;
-    return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * averageAdvanceMillis * voteCount;
+    double gapMillis = computeAverageGapMillis(confirmedTime, earlierCount);
+    return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * gapMillis * voteCount;
+  }
+
+  /** The first {@code earlierCount} events have led to {@code confirmedTime}. */
+  private double computeAverageGapMillis(long confirmedTime, long earlierCount) {
+    if (earlierCount < 2) {
+      return 0;
+    }
+    long[] times = Arrays.copyOf(firstTimes, (int) Math.min(earlierCount, firstTimes.length));
+    Arrays.sort(times);
+    int startIndex = (times.length - 1) / 2;
+    return Math.max(0, (double) confirmedTime - times[startIndex]) / (earlierCount - 1 - startIndex);
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfirmedEventTimeTest {
   private static final long HOUR_MILLIS = 3_600_000;
@@ -77,6 +78,16 @@ class ConfirmedEventTimeTest {
     pauseFor(ConfirmedEventTime.VOTE_TIMEOUT.toMillis());
 
     assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 70, 71, 5_000})
+  void sparseBacklogInOneBatchCountsWhole(int eventCount) {
+    IntStream.range(0, eventCount).forEach(index -> addEvent(START_MILLIS + 60_000L * index));
+
+    pauseFor(ConfirmedEventTime.VOTE_TIMEOUT.toMillis());
+
+    assertThat(sealedTime).isEqualTo(START_MILLIS + 60_000L * (eventCount - 1) - LATENESS_MILLIS);
   }
 
   @Test
