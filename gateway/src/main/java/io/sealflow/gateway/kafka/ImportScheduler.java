@@ -63,6 +63,13 @@ final class ImportScheduler {
     return roundRecordCount > 0;
   }
 
+  /** Throws if the session of a partition without records has ended. */
+  void checkIdleSessions() throws InterruptedException, ExecutionException {
+    for (PartitionImport target : imports.values()) {
+      target.checkIdleSession();
+    }
+  }
+
   /** Returns the offsets without a record that the polls since the last call have passed. */
   Map<TopicPartition, NavigableMap<Long, Long>> takeOffsetGaps() {
     Map<TopicPartition, NavigableMap<Long, Long>> gaps = new HashMap<>();

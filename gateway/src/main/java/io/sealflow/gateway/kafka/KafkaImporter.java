@@ -141,6 +141,7 @@ public final class KafkaImporter {
         identity.checkUnchanged();
         addNewPartitions(identity, reader);
         commitOffsets(identity, reader, writer);
+        scheduler.checkIdleSessions();
         nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
       }
       if (scheduler.pollRecords()) {

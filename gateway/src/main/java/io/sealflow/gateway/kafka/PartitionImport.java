@@ -143,6 +143,17 @@ final class PartitionImport {
     }
   }
 
+  /** Throws if the session of an idle partition has ended, as after a restore of the cluster. */
+  void checkIdleSession() throws InterruptedException, ExecutionException {
+    if (needsRecords()) {
+      // The flush of an ended session fails at once.
+      CompletableFuture<Void> flush = producer.flush();
+      if (flush.isCompletedExceptionally()) {
+        flush.get();
+      }
+    }
+  }
+
   boolean needsRecords() {
     return sliceResult == null && !hasUnsentRecords();
   }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ImportSchedulerTest {
@@ -188,6 +189,17 @@ class ImportSchedulerTest {
     assertThat(deadLetters).hasSize(1);
     runRound(scheduler);
     assertThat(blocked.getPosition().offset()).isEqualTo(4);
+  }
+
+  @Test
+  void idlePartitionReportsTheEndOfItsSession() throws Exception {
+    CompletableFuture<Void> flush = new CompletableFuture<>();
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(flush, done)));
+    scheduler.checkIdleSessions();
+
+    flush.completeExceptionally(new IllegalStateException("the cluster has been restored"));
+
+    assertThatThrownBy(scheduler::checkIdleSessions).hasMessageContaining("has been restored");
   }
 
   @Test
