@@ -56,6 +56,7 @@ final class FeedHistory {
     long[] times = Arrays.copyOf(firstTimes, (int) Math.min(earlierCount, firstTimes.length));
     Arrays.sort(times);
     int startIndex = (times.length - 1) / 2;
-    return Math.max(0, (double) confirmedTime - times[startIndex]) / (earlierCount - 1 - startIndex);
+    return Math.max(0, (double) confirmedTime - times[startIndex])
+        / (earlierCount - 1 - startIndex);
   }
 }

@@ -77,6 +77,28 @@ class GatewayOutageTest {
   }
 
   @Test
+  void readsThatWaitForRecordsDoNotBlockTheirProducer() throws Exception {
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
+    try (var _ = new DeployedPipeline(cluster, PIPELINE, 1);
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      GatewayClient gateway = createClient(cluster);
+      Callable<Reply> read = () -> gateway.get("/v1/sinks/events?wait_ms=30000");
+      var replies =
+          Collections.nCopies(REQUEST_COUNT, read).stream().map(executor::submit).toList();
+
+      // Each of these enters the queue behind the reads that have arrived so far.
+      for (int index = 0; index < 3; index++) {
+        assertThat(gateway.get("/v1/sinks/events").status()).isEqualTo(200);
+      }
+      assertThat(gateway.post(getPath("open", 0), EVENT).status()).isEqualTo(200);
+
+      for (var reply : replies) {
+        assertThat(reply.get().body()).contains(EVENT);
+      }
+    }
+  }
+
+  @Test
   void refusesTheReadsBehindOneOfAnUnavailableSink() throws Exception {
     LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
     var executor = Executors.newVirtualThreadPerTaskExecutor();

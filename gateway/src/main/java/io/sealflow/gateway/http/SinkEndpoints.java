@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of consumers. They keep no state between requests. */
@@ -87,7 +88,7 @@ final class SinkEndpoints {
     }
   }
 
-  /** One request's read, which releases its memory between time slices. */
+  /** One request's read, which releases its memory and its permit between time slices. */
   private final class SinkRead {
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private final Request request;
@@ -132,9 +133,16 @@ final class SinkEndpoints {
       } else if (outcome != Outcome.COMPLETE) {
         timeSlice = outcome == Outcome.UNANSWERED ? timeSlice.multipliedBy(2) : timeSlice;
         request.releaseMemory();
+        Semaphore permits = request.getHeldPermits();
+        request.releasePermit();
         Thread.sleep(YIELD_PERIOD);
+        request.acquirePermit(permits);
       }
       return outcome;
+    }
+
+    private boolean delaysOtherRequests() {
+      return memory.hasWaitingRequests() || request.getHeldPermits().hasQueuedThreads();
     }
 
     private boolean hasWaitEnded() {
@@ -161,14 +169,12 @@ final class SinkEndpoints {
           outages.recordAnswer(options.sink());
           if (hasRecords || hasWaitEnded()) {
             return Outcome.COMPLETE;
-          } else if (isProbe || memory.hasWaitingRequests()) {
+          } else if (isProbe || delaysOtherRequests()) {
             return Outcome.WAITING;
           }
         } else if (elapsedNanos > getTimeout(wait, isProbe, hasRecords).toNanos()) {
           return hasRecords ? Outcome.COMPLETE : Outcome.TIMED_OUT;
-        } else if (!hasRecords
-            && elapsedNanos > timeSlice.toNanos()
-            && memory.hasWaitingRequests()) {
+        } else if (!hasRecords && elapsedNanos > timeSlice.toNanos() && delaysOtherRequests()) {
           return Outcome.UNANSWERED;
         }
       }
@@ -179,7 +185,7 @@ final class SinkEndpoints {
       if (hasRecords && isProbe) {
         return timeSlice;
       }
-      return hasRecords && memory.hasWaitingRequests() ? READ_TIMEOUT : wait.plus(READ_TIMEOUT);
+      return hasRecords && delaysOtherRequests() ? READ_TIMEOUT : wait.plus(READ_TIMEOUT);
     }
   }
 
