@@ -9,6 +9,7 @@ import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
+import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
@@ -165,6 +166,10 @@ final class AssembledCluster {
             condition -> simulation.runUntil(condition, Duration.ofSeconds(90)));
     job.deployPipeline();
     return job;
+  }
+
+  List<MemoryPool> getStatePools() {
+    return assemblies.values().stream().flatMap(each -> each.findStatePool().stream()).toList();
   }
 
   /** Returns the most recent metadata that any node has. */

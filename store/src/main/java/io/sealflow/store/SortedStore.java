@@ -30,7 +30,7 @@ public final class SortedStore implements AutoCloseable {
 
   private final RunDirectory directory;
   private final int hashOffset;
-  private final long maxBufferBytes;
+  private long maxBufferBytes;
 
   /** Encoded entries by key. */
   private final NavigableMap<byte[], byte[]> buffer = new TreeMap<>(Arrays::compareUnsigned);
@@ -347,6 +347,14 @@ public final class SortedStore implements AutoCloseable {
 
   public long getDiskBytes() {
     return runs.stream().mapToLong(Run::getSizeBytes).sum();
+  }
+
+  /** Changes the heap at which single writes become a run. A larger buffer becomes one now. */
+  public void setMaxBufferBytes(long byteCount) {
+    maxBufferBytes = byteCount;
+    if (bufferBytes > byteCount && directory.hasSpaceForCompaction(bufferBytes)) {
+      flushBuffer();
+    }
   }
 
   public long getBufferBytes() {

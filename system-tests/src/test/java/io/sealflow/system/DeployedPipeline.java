@@ -19,12 +19,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** A pipeline on a cluster of real processes, with an administrator's client. */
 final class DeployedPipeline implements AutoCloseable {
   /** Bounds every wait; far above the expected durations, also on a busy two-core machine. */
   static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Duration EXIT_CHECK_INTERVAL = Duration.ofMillis(500);
 
   final LocalCluster cluster;
   final SealflowClient client;
@@ -39,7 +42,7 @@ final class DeployedPipeline implements AutoCloseable {
     Bundle bundle = Bundles.create(pipelineText, Map.of(PlannerOptions.SHARDS, "" + shardCount));
     topology = new PipelineCompiler().compile(bundle).getTopology();
     client = cluster.connect();
-    client.getAdminClient().deploy(bundle, topology).join();
+    waitForResult(client.getAdminClient().deploy(bundle, topology));
   }
 
   List<Producer> openProducers(String source, int count) {
@@ -47,17 +50,30 @@ final class DeployedPipeline implements AutoCloseable {
         .mapToObj(index -> client.openProducer(ProducerOptions.of(source, "" + index)))
         .toList()
         .stream()
-        .map(CompletableFuture::join)
+        .map(this::waitForResult)
         .toList();
   }
 
   SinkRecords openSink(String sink) {
-    return new SinkRecords(client.openConsumer(ConsumerOptions.of(sink)).join());
+    return new SinkRecords(
+        waitForResult(client.openConsumer(ConsumerOptions.of(sink))), cluster::checkRunning);
   }
 
   /** Waits until the saved events and marks have had all of their effects. */
   List<LogPosition> waitUntilDrained() {
-    return client.getAdminClient().waitUntilDrained(TIMEOUT).join();
+    return waitForResult(client.getAdminClient().waitUntilDrained(TIMEOUT));
+  }
+
+  /** Joins {@code future}, but throws as soon as a node has exited by itself. */
+  <T> T waitForResult(CompletableFuture<T> future) {
+    while (!future.isDone()) {
+      cluster.checkRunning();
+      future
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, EXIT_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+    return future.join();
   }
 
   /** Returns all records of {@code sink} once the pipeline has drained. */

@@ -13,10 +13,17 @@ import java.util.function.BooleanSupplier;
 /** Accumulates a sink's records. Each method returns all records so far. */
 final class SinkRecords implements AutoCloseable {
   private final SinkConsumer consumer;
+  private final Runnable exitCheck;
   private final List<List<Object>> records = new ArrayList<>();
 
   SinkRecords(SinkConsumer consumer) {
+    this(consumer, () -> {});
+  }
+
+  /** {@code exitCheck} throws if a node has exited by itself. */
+  SinkRecords(SinkConsumer consumer, Runnable exitCheck) {
     this.consumer = consumer;
+    this.exitCheck = exitCheck;
   }
 
   List<List<Object>> readUpTo(List<LogPosition> ends) throws InterruptedException {
@@ -40,6 +47,7 @@ final class SinkRecords implements AutoCloseable {
   private List<List<Object>> readUntil(BooleanSupplier isDone) throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!isDone.getAsBoolean()) {
+      exitCheck.run();
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .as("the wait after %d records", records.size())
           .isLessThan(DeployedPipeline.TIMEOUT);

@@ -151,7 +151,7 @@ class SmallHeapTest {
         expectedKeys.add(formatKey(from));
         producer.sendBatch(batch.build());
       }
-      producer.seal(Duration.ofDays(1).toMillis()).join();
+      pipeline.waitForResult(producer.seal(Duration.ofDays(1).toMillis()));
 
       assertThat(pipeline.readDrained("repeats"))
           .map(List::getFirst)
@@ -183,7 +183,7 @@ class SmallHeapTest {
         BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
         LongStream.range(from, from + KEYS_PER_BATCH)
             .forEach(key -> batch.addRow(List.of("%030d".formatted(key), formatKey(key))));
-        producers.get(from / KEYS_PER_BATCH % 6).sendBatch(batch.build()).join();
+        pipeline.waitForResult(producers.get(from / KEYS_PER_BATCH % 6).sendBatch(batch.build()));
       }
 
       workers.forEach(pipeline.cluster::restart);
@@ -214,7 +214,7 @@ class SmallHeapTest {
             .forEach(key -> batch.addRow(List.of(0L, formatKey(key).repeat(6))));
         producer.sendBatch(batch.build());
       }
-      producer.seal(Duration.ofHours(2).toMillis()).join();
+      pipeline.waitForResult(producer.seal(Duration.ofHours(2).toMillis()));
 
       assertThat(pipeline.readDrained("repeats")).hasSize(2 * batchCount);
     }
@@ -258,7 +258,7 @@ class SmallHeapTest {
         batch.addRow(List.of(firstKey, 1L));
         producer.sendBatch(batch.build());
       }
-      producer.seal(2).join();
+      pipeline.waitForResult(producer.seal(2));
 
       return pipeline.readDrained("histograms.repeats").stream().map(List::getFirst).toList();
     }

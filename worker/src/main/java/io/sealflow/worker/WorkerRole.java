@@ -138,6 +138,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   @Override
+  public boolean containsCommitted(LogId log, long offset) {
+    return resources.computedLogs().containsCommitted(log, offset);
+  }
+
+  @Override
   public long getCommittedOffset(LogId log) {
     return resources.computedLogs().getCommittedOffset(log);
   }

@@ -112,6 +112,11 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean containsCommitted(LogId log, long offset) {
+    return offset < getCommittedOffset(log) && journal.contains(log, offset);
+  }
+
+  @Override
   public long getCommittedOffset(LogId log) {
     ComputedLog computed = logs.get(log);
     return computed == null ? 0 : computed.getCommittedOffset();

@@ -12,14 +12,19 @@ final class RecordCache {
   /** A key and a record that are longer together are not cached. */
   static final int SLOT_BYTES = 126;
 
-  private final byte[] slots;
+  private byte[] slots = {};
 
   /** For each slot, the length of its key, or 0 if it is empty, and the length of its record. */
-  private final byte[] lengths;
+  private byte[] lengths = {};
 
-  private final int slotCount;
+  private int slotCount;
 
   RecordCache(long maxBytes) {
+    resize(maxBytes);
+  }
+
+  /** Discards all records. */
+  void resize(long maxBytes) {
     slotCount = Math.toIntExact(Math.max(1, maxBytes / (SLOT_BYTES + 2)));
     slots = new byte[slotCount * SLOT_BYTES];
     lengths = new byte[2 * slotCount];

@@ -66,6 +66,7 @@ final class TableEngine implements StageEngine {
   private final RunDirectory directory;
   private final SortedStore store;
   private final MemoryReservation memory;
+  private final long bufferDivisor;
   private final RecordCache cache;
   private final TableRows rows;
   private final TableSeals seals;
@@ -76,6 +77,7 @@ final class TableEngine implements StageEngine {
   private long sweepStartNanos;
   private long sweepDurationNanos;
   private long lookupCount;
+  private long cacheLimitBytes;
   private boolean needsEarlierRecords;
 
   TableEngine(ShardContext context, TableLayout layout, Context resources) {
@@ -86,16 +88,37 @@ final class TableEngine implements StageEngine {
     directory =
         new RunDirectory(
             resources.spillDirectory(), budget::hasSpillSpace, resources.stateExecutors());
-    long bufferBytes =
-        budget.getStatePool().getCapacityBytes()
-            / Math.max(BUFFERS_PER_POOL, BUFFERS_PER_TABLE * estimateLocalTableCount(context));
-    store =
-        new SortedStore(directory, 0, Math.clamp(bufferBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+    bufferDivisor =
+        Math.max(BUFFERS_PER_POOL, BUFFERS_PER_TABLE * estimateLocalTableCount(context));
     memory = budget.getStatePool().openReservation();
-    cache = new RecordCache(Math.min(bufferBytes, MAX_CACHE_BYTES));
+    store = new SortedStore(directory, 0, getMaxBufferBytes());
+    cache = new RecordCache(0);
     rows = new TableRows(layout, keys, store, cache);
     seals = new TableSeals(layout);
     sweepStartNanos = context.node().loop().getMonotonicNanos();
+  }
+
+  private long getMaxBufferBytes() {
+    return Math.clamp(
+        memory.getPool().getCapacityBytes() / bufferDivisor, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+  }
+
+  /**
+   * Adapts the buffer and the cache to the present capacity of the pool. The cache is allocated
+   * after the first lookup. A resize empties it, so it stays while it has at least half its share.
+   */
+  private void fitToPool() {
+    long cacheBytes =
+        lookupCount == 0
+            ? 0
+            : Math.min(memory.getPool().getCapacityBytes() / bufferDivisor, MAX_CACHE_BYTES);
+    if (cacheBytes < cacheLimitBytes || cacheBytes > 2 * cacheLimitBytes) {
+      cacheLimitBytes = cacheBytes < cacheLimitBytes ? cacheBytes * 3 / 4 : cacheBytes;
+      memory.setBytes(store.getBufferBytes() + cacheLimitBytes);
+      cache.resize(cacheLimitBytes);
+    }
+    store.setMaxBufferBytes(getMaxBufferBytes());
+    memory.setBytes(getMemoryBytes());
   }
 
   private static long estimateLocalTableCount(ShardContext context) {
@@ -257,6 +280,7 @@ final class TableEngine implements StageEngine {
 
   @Override
   public boolean maintainState() {
+    fitToPool();
     return store.compactSlice() || continueSweep();
   }
 

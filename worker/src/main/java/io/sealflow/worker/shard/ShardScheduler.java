@@ -25,6 +25,15 @@ public final class ShardScheduler {
 
   private static final long SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
+  /**
+   * While tasks wait, a slice lasts this many times as long as the loop's other work before it. The
+   * cost of polls and ticks grows with the replicas, and would take most of a slow processor.
+   */
+  private static final int SLICE_WEIGHT = 2;
+
+  /** Well below the timeouts of the node's peers. */
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(64).toNanos();
+
   /** The output of a prompt stage waits for three slices: its sync, a vote and a pass. */
   private static final long PROMPT_SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -199,22 +208,30 @@ public final class ShardScheduler {
     return nowNanos < servingEndNanos;
   }
 
-  private long getSliceNanos(long nowNanos) {
+  /** {@code waitNanos} is the time for which the ready tasks have yielded to other work. */
+  private long getSliceNanos(long nowNanos, long waitNanos) {
     if (isServing(nowNanos)) {
       return SERVING_SLICE_NANOS;
     }
-    return nowNanos < promptEndNanos ? PROMPT_SLICE_NANOS : SLICE_NANOS;
+    return nowNanos < promptEndNanos
+        ? PROMPT_SLICE_NANOS
+        : Math.clamp(SLICE_WEIGHT * waitNanos, SLICE_NANOS, MAX_SLICE_NANOS);
   }
 
   private void runSlice() {
+    runSlice(0);
+  }
+
+  private void runSlice(long waitNanos) {
     long nowNanos = loop.getMonotonicNanos();
     long startNanos = nowNanos;
     for (int quantumCount = 0;
         !foreground.tasks.isEmpty() || !background.tasks.isEmpty();
         quantumCount++) {
       if (quantumCount == MAX_QUANTA_PER_SLICE
-          || nowNanos - startNanos > getSliceNanos(startNanos)) {
-        loop.schedule(YIELD_DELAY, this::runSlice);
+          || nowNanos - startNanos > getSliceNanos(startNanos, waitNanos)) {
+        long endNanos = nowNanos;
+        loop.schedule(YIELD_DELAY, () -> runSlice(loop.getMonotonicNanos() - endNanos));
         return;
       }
       nowNanos = runQuantum(nowNanos);

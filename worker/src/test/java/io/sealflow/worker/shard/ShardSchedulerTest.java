@@ -101,6 +101,20 @@ class ShardSchedulerTest {
     assertThat(runSlice()).isEqualTo(5_000_000);
   }
 
+  @Test
+  void waitingTasksGetTwoThirdsOfALoopWhoseOtherWorkIsSlow() {
+    ShardScheduler.Task task = startBusyTask();
+    while (loop.nowNanos < 3_000_000_000L) {
+      runSlice();
+      loop.nowNanos += 20_000_000;
+    }
+    assertThat(task.getBusyNanos()).isBetween(1_950_000_000L, 2_100_000_000L);
+
+    loop.nowNanos += 10_000_000_000L;
+    assertThat(runSlice()).as("the slice after a pause").isEqualTo(65_000_000);
+    assertThat(runSlice()).isEqualTo(5_000_000);
+  }
+
   /** Returns the duration of the slice, whose last quantum ends after its limit. */
   private long runSlice() {
     long startNanos = loop.nowNanos;
