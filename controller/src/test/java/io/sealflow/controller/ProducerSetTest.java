@@ -191,6 +191,23 @@ class ProducerSetTest {
   }
 
   @Test
+  void expiryClosesNoTimeByTheWrongClockOfTheLeader() {
+    start(2, SESSION_TIMEOUT_MILLIS);
+    cluster.waitFor(producers.get(0).sealAll());
+    processes.get(1).crash();
+    cluster.runForSeconds(15);
+
+    int leaderId = cluster.waitFor(cluster.admin.getStatus()).leaderId();
+    cluster.simulation.getNode(leaderId).setClockSkew(Duration.ofDays(1));
+    cluster.runForSeconds(10);
+
+    long wallClockMillis =
+        START_WALL_CLOCK_MILLIS + cluster.simulation.getElapsedNanos() / 1_000_000;
+    assertThat(cluster.getClosedRegion().getMaxTime())
+        .isBetween(wallClockMillis - 2000, wallClockMillis + 1000);
+  }
+
+  @Test
   void nothingClosesWhenAFinishedMemberAndTheLastActiveOneCrashTogether() {
     start(2, SESSION_TIMEOUT_MILLIS);
     cluster.waitFor(producers.get(0).sealAll());

@@ -3,6 +3,7 @@ package io.sealflow.controller.leader;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -12,8 +13,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The leader's wall clock, limited to the vicinity of the median of all live nodes' clocks. Sources
- * seal themselves by it, which a single wrong clock would otherwise close for years.
+ * The leader's wall clock, limited to the vicinity of the median of all live nodes' clocks. It
+ * limits every time that closes by the clock, which a single wrong one would otherwise close for
+ * years.
  */
 public final class ClusterClock {
   /** Exceeds the usual delay of a report, by which the clock of its node appears slow. */
@@ -54,6 +56,11 @@ public final class ClusterClock {
             loop.getWallClockMillis(),
             medianMillis - TOLERANCE_MILLIS,
             medianMillis + TOLERANCE_MILLIS));
+  }
+
+  /** Returns the time up to which a source may close by the clock, or {@link SealMap#OPEN}. */
+  public long getClosableMillis() {
+    return findTimeMillis().orElse(SealMap.OPEN);
   }
 
   /** Of two medians it takes the earlier, because only a fast clock does irreversible harm. */

@@ -500,7 +500,7 @@ public final class ProducerMembership implements ProducerAdmission {
     long floorTime =
         requests.isEmpty() || awaitsResends(source.getIndex())
             ? SealMap.OPEN
-            : source.findFloorTime(context.getLoop().getWallClockMillis());
+            : source.findFloorTime(context.getClock().getClosableMillis());
     MembershipHistory history = new MembershipHistory(context, source.getIndex(), transaction);
     long maxVersion = version + history.getMaxBatchSize();
     for (Map.Entry<Name, Deque<MembershipRequest>> pending : requests.entrySet()) {

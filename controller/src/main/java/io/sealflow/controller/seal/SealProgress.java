@@ -207,9 +207,7 @@ public final class SealProgress {
   }
 
   private long getSelfSealTime(int source) {
-    return metadata.isActiveSource(source)
-        ? context.getClock().findTimeMillis().orElse(SealMap.OPEN)
-        : SealMap.OPEN;
+    return metadata.isActiveSource(source) ? context.getClock().getClosableMillis() : SealMap.OPEN;
   }
 
   private void handleChange(MetadataChange change) {
@@ -248,7 +246,11 @@ public final class SealProgress {
   }
 
   private ClusterStatus.SourceStatus createStatus(SourceProgress source) {
-    SealMap closable = source.getClosableRegion(context.getLoop().getWallClockMillis());
+    // A caller that waits for the pending step must not miss it while the cluster's time is
+    // unknown.
+    SealMap closable =
+        source.getClosableRegion(
+            context.getClock().findTimeMillis().orElse(context.getLoop().getWallClockMillis()));
     List<SourceLogStatus> logs =
         source.getProducers().stream()
             .map(

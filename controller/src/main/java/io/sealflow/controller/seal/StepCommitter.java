@@ -134,7 +134,7 @@ public final class StepCommitter {
     if (isCommitting || isDeferred || isSlowedDown() || context.getMetadata().isSwitching()) {
       return;
     }
-    long wallClockMillis = context.getLoop().getWallClockMillis();
+    long wallClockMillis = context.getClock().getClosableMillis();
     StepSchedule.Kind kind = schedule.findDueKind(wallClockMillis, hasBacklog);
     if (kind == null) {
       throttle.shortenInterval();

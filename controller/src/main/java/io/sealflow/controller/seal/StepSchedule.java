@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.controller.leader.ClusterClock;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -43,6 +44,7 @@ final class StepSchedule {
   private static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(700).toNanos();
 
   private final EventLoop loop;
+  private final ClusterClock clock;
   private final ClusterMetadata metadata;
   private final SealProgress progress;
   private long lastMajorNanos;
@@ -51,6 +53,7 @@ final class StepSchedule {
   StepSchedule(LeaderContext context, SealProgress progress) {
     this.progress = progress;
     loop = context.getLoop();
+    clock = context.getClock();
     metadata = context.getMetadata();
     lastMajorNanos = loop.getMonotonicNanos();
   }
@@ -74,7 +77,7 @@ final class StepSchedule {
     long timeSum = 0;
     for (SourceProgress source : progress.getSources()) {
       if (source.getSource().hasMinorSteps()) {
-        timeSum += source.getClosableRegion(loop.getWallClockMillis()).getMinTime();
+        timeSum += source.getClosableRegion(clock.getClosableMillis()).getMinTime();
       }
     }
     boolean hasChanged = timeSum != closableTimeSum;
