@@ -251,11 +251,15 @@ public final class RecordSender implements Consumer<ParsedRows> {
             || earlier.outcome() == EarlierDefinition.Outcome.NOT_SAVED
             || (!earlier.hasOtherFormats()
                 && earlier.schema().size() == producer.getSchema().size());
-    if (isDefinitionIrrelevant && !(isSaved && isInputImmutable)) {
-      String note =
-          isSaved ? ". An event is already saved under its sequence number " + sequence : "";
+    if (isDefinitionIrrelevant && !isSaved) {
+      reportRejection(rejection, null);
+    } else if (isDefinitionIrrelevant && !isInputImmutable) {
+      String reason =
+          "an event is already saved under sequence number %d, and cannot be compared with this record, which is malformed: %s"
+              .formatted(sequence, rejection.reason());
       reportRejection(
-          new Rejection(rejection.line(), rejection.code(), rejection.reason() + note), null);
+          new Rejection(rejection.line(), ProducerException.Code.OUTCOME_UNKNOWN.name(), reason),
+          null);
     } else if (isDefinitionIrrelevant
         || requireNonNull(earlier).outcome() == EarlierDefinition.Outcome.SAVED) {
       lastLine = Math.max(lastLine, rejection.line());

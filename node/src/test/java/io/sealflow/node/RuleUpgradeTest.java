@@ -289,6 +289,27 @@ class RuleUpgradeTest {
   }
 
   @Test
+  void sourceCannotBeRemovedWhileItHoldsEvents() {
+    deployLatestJoinWithState();
+    restartNodes();
+    Producer payments = openProducer("payments");
+    waitFor(payments.send(List.of(50L, 1L)));
+    waitFor(admin.removeProducer("payments", "0"));
+    simulation.runFor(Duration.ofSeconds(5));
+    Bundle renamed = Bundles.create(LATEST_JOIN.replace("payments", "charges"), Map.of());
+    ReplacementClient replacements = new ReplacementClient(client);
+
+    assertThatThrownBy(
+            () -> waitFor(replacements.replace(checkChange(renamed), ReplacementClient.DEFAULT_TIMEOUT)))
+        .hasMessageContaining("'payments' is removed, but holds input");
+
+    acceptPresentRules();
+    simulation.runFor(Duration.ofSeconds(15));
+    waitFor(replacements.replace(checkChange(renamed), ReplacementClient.DEFAULT_TIMEOUT));
+    assertThat(cluster.getMetadata().getVersions().getActive().number()).isEqualTo(3);
+  }
+
+  @Test
   void holdCoversTheOpenSessionsOfAManualCluster() {
     deployLatestJoinWithState();
     cluster.setAutomaticRuleUpgrade(false);

@@ -1,5 +1,6 @@
 package io.sealflow.controller.replacement;
 
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
@@ -275,6 +276,13 @@ public final class ReplacementService {
               "the source '%s' is removed, but its producer '%s' has an open session; stop it, or run 'sealflow producers remove'"
                   .formatted(versions.topology().sources().get(source).name(), producer.name()));
         }
+      }
+      transaction.require(HeldSources.KEY);
+      if (HeldSources.hasHeldEntries(metadata, source)) {
+        throw new ControlException(
+            Code.CONFLICT,
+            "the source '%s' is removed, but holds input that no stage has read; first deploy a pipeline that keeps it, or process that input with the setting 'rule_upgrade: manual'"
+                .formatted(versions.topology().sources().get(source).name()));
       }
     }
   }

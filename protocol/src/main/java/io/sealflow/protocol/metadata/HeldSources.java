@@ -66,6 +66,14 @@ public record HeldSources(int pipelineVersion, List<Hold> holds) implements Meta
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns whether a log of {@code source} has entries beyond its limit. None may be open. */
+  public static boolean hasHeldEntries(ClusterMetadata metadata, int source) {
+    LogGroup group = new LogGroup(LogGroup.Kind.SOURCE, source);
+    return IntStream.range(0, metadata.getProducerSet(source).producerCount())
+        .mapToObj(group::getLog)
+        .anyMatch(log -> metadata.getWrittenLog(log).baseOffset() > getReadLimit(metadata, log));
+  }
+
   /**
    * Returns the metadata version that a replica needs before it acts on the record of {@code log},
    * so that it knows {@link #getReadLimit}; 0 unless the log is held.
