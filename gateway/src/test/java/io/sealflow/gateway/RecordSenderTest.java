@@ -31,7 +31,8 @@ class RecordSenderTest {
                 new Class<?>[] {Producer.class},
                 (_, method, _) -> results.get(method.getName()));
     List<String> codes = new ArrayList<>();
-    RecordSender sender = new RecordSender(producer, 0, (rejection, _) -> codes.add(rejection.code()));
+    RecordSender sender =
+        new RecordSender(producer, 0, (rejection, _) -> codes.add(rejection.code()));
     sender.setInputImmutable(isImmutable);
     var rejection = new ParsedRows.Rejection(1, "INVALID_EVENT", "a key is misspelled");
 

@@ -47,6 +47,13 @@ final class PoisonJars {
   /** Fails on the record with {@link #FIRST_BULK_ID}. */
   static final int EARLY_FAILING_RELEASE = 9;
 
+  /** Their codecs throw an undeclared checked exception, a plain error, or ask for a huge array. */
+  static final int CHECKED_READ_RELEASE = 10;
+
+  static final int CHECKED_WRITE_RELEASE = 11;
+  static final int ERROR_READ_RELEASE = 12;
+  static final int HUGE_READ_RELEASE = 13;
+
   /** Fails on the third record of a partition, unless its id is odd. */
   static final int STATE_DEPENDENT_RELEASE = 20;
 
@@ -163,18 +170,32 @@ final class PoisonJars {
       if (release == UNWRITABLE_RELEASE) {
         throw new IllegalStateException("cannot write an id");
       }
+      if (release == CHECKED_WRITE_RELEASE) {
+        throwUndeclared(new CloneNotSupportedException("cannot write an id"));
+      }
       output.writeBoolean(release == REENCODING_RELEASE);
       output.writeLong(value);
     }
 
     @Override
     public Long read(DataInput input) throws IOException {
+      switch (release) {
+        case CHECKED_READ_RELEASE -> throwUndeclared(new ClassNotFoundException("an id"));
+        case ERROR_READ_RELEASE -> throw new Error("cannot read an id");
+        case HUGE_READ_RELEASE -> throw new OutOfMemoryError("no array can hold an id");
+        default -> {}
+      }
       boolean hasOwnEncoding = input.readBoolean() == (release == REENCODING_RELEASE);
       if (release == UNREADABLE_RELEASE || (!hasOwnEncoding && release != DUAL_ENCODING_RELEASE)) {
         throw new IOException("cannot read an id");
       }
       return input.readLong();
     }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwUndeclared(Throwable failure) throws T {
+    throw (T) failure;
   }
 
   /** Returns a jar whose class {@code example.Subject} is {@code Counter(release)}. */

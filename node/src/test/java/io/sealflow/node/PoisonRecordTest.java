@@ -220,7 +220,15 @@ class PoisonRecordTest extends PoisonFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {UNREADABLE_RELEASE, UNWRITABLE_RELEASE})
+  @ValueSource(
+      ints = {
+        UNREADABLE_RELEASE,
+        UNWRITABLE_RELEASE,
+        PoisonJars.CHECKED_READ_RELEASE,
+        PoisonJars.CHECKED_WRITE_RELEASE,
+        PoisonJars.ERROR_READ_RELEASE,
+        PoisonJars.HUGE_READ_RELEASE
+      })
   void correctedJarResumesAShardWhoseCodecFailsOnItsOwnState(int release) {
     deployPipeline(Placement.ORDER, 0, 1, release);
     producer = await(client.openProducer(ProducerOptions.of("events", "0")));

@@ -300,7 +300,9 @@ class RuleUpgradeTest {
     ReplacementClient replacements = new ReplacementClient(client);
 
     assertThatThrownBy(
-            () -> waitFor(replacements.replace(checkChange(renamed), ReplacementClient.DEFAULT_TIMEOUT)))
+            () ->
+                waitFor(
+                    replacements.replace(checkChange(renamed), ReplacementClient.DEFAULT_TIMEOUT)))
         .hasMessageContaining("'payments' is removed, but holds input");
 
     acceptPresentRules();

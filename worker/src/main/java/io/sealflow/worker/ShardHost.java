@@ -545,7 +545,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private boolean callGuarded(BooleanSupplier action) {
     try {
       return action.getAsBoolean();
-    } catch (UncheckedIOException e) {
+    } catch (UncheckedIOException | OutOfMemoryError e) {
       throw e;
     } catch (LostInputException e) {
       LOGGER.warn("{} restarts from its checkpoint: {}", context.getDescription(), e.getMessage());
@@ -567,7 +567,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
       LOGGER.warn("{}: {}", context.getDescription(), e.getMessage());
       stopOrRestart(poisonRecords.handleFailure(e, Objects.requireNonNull(state.replica())));
       return false;
-    } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Throwable e) {
       stopReplica(state.describeFailure(e), e, false);
       return false;
     }

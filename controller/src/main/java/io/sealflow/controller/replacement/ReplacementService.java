@@ -1,6 +1,5 @@
 package io.sealflow.controller.replacement;
 
-import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.controller.cluster.Deployer;
 import io.sealflow.controller.leader.CallTransactions;
 import io.sealflow.controller.leader.LeaderContext;
@@ -26,6 +25,7 @@ import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.NextVersion;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;

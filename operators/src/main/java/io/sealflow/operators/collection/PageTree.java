@@ -3,6 +3,7 @@ package io.sealflow.operators.collection;
 import static io.sealflow.operators.collection.TreeStorage.ROOT;
 
 import io.sealflow.operators.collection.TreeStorage.Counter;
+import io.sealflow.operators.guard.AbortPoints;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,8 @@ final class PageTree {
   }
 
   private TreePage readPage(long number) {
+    // The JDK's loops over a collection, and its own, run no instrumented code.
+    AbortPoints.poll();
     byte[] bytes = storage.readPage(number);
 
     return bytes == null ? EMPTY_LEAF : new TreePage(bytes);

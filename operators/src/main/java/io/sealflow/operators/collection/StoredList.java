@@ -87,6 +87,32 @@ public final class StoredList<T> extends AbstractList<T> {
     return !removed.isEmpty();
   }
 
+  /** Moves the elements on the shorter side of the range, each of them once. */
+  @Override
+  protected void removeRange(int fromIndex, int toIndex) {
+    int size = size();
+    Objects.checkFromToIndex(fromIndex, toIndex, size);
+    int count = toIndex - fromIndex;
+    if (count == 0) {
+      return;
+    }
+    boolean movesPrefix = fromIndex < size - toIndex;
+    if (movesPrefix) {
+      for (int index = fromIndex - 1; index >= 0; index--) {
+        tree.putEntry(encodeIndex(index + count), readElement(index));
+      }
+    } else {
+      for (int index = toIndex; index < size; index++) {
+        tree.putEntry(encodeIndex(index - count), readElement(index));
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      tree.removeEntry(encodeIndex(movesPrefix ? index : size - 1 - index));
+    }
+    storage.addToCounter(Counter.FIRST_POSITION, movesPrefix ? count : 0);
+    modCount++;
+  }
+
   @Override
   public void clear() {
     storage.clear();

@@ -25,6 +25,7 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.collection.TreePageCodec;
 import io.sealflow.operators.collection.TreeStorage;
+import io.sealflow.operators.guard.GuardedCodec;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
@@ -244,7 +245,7 @@ final class ComponentBinding implements Configuration {
 
   private int addUserObject(String field, Codec<?> codec) {
     layout.declareUserCodec();
-    int index = addPlainObject(field, codec);
+    int index = addPlainObject(field, GuardedCodec.wrapCodec(codec));
     mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
     return index;
   }
@@ -274,7 +275,9 @@ final class ComponentBinding implements Configuration {
   }
 
   private int addCollection(String field, Codec<?> keyCodec, Codec<?> valueCodec) {
-    TreePageCodec codec = new TreePageCodec(field, keyCodec, valueCodec);
+    TreePageCodec codec =
+        new TreePageCodec(
+            field, GuardedCodec.wrapCodec(keyCodec), GuardedCodec.wrapCodec(valueCodec));
     declaredObjects.add(codec.addPageObject(layout, field));
     collections.add(
         new CollectionBuffer.Declaration(

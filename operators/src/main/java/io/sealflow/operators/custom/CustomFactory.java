@@ -264,7 +264,9 @@ public final class CustomFactory implements OperatorFactory {
           Component instance = createInstance();
           try {
             return configure.apply(instance);
-          } catch (RuntimeException | LinkageError | AssertionError exception) {
+          } catch (VirtualMachineError error) {
+            throw error;
+          } catch (Throwable exception) {
             throw new InvalidComponentException(
                 componentClass.getName() + ".configure threw " + exception, exception);
           }

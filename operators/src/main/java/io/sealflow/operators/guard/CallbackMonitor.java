@@ -76,7 +76,7 @@ public final class CallbackMonitor {
     T result;
     try {
       result = action.get();
-    } catch (RuntimeException | Error failure) {
+    } catch (Throwable failure) {
       monitor.endCallback(failure);
       throw failure;
     }
@@ -125,9 +125,31 @@ public final class CallbackMonitor {
     long observed = (long) SEQUENCE.getVolatile(this);
     GuardedCode source = code;
     if (isInCallback(observed) && Objects.requireNonNull(source).getDefaults() != null) {
-      while (getSequence() == observed && thread.isAlive()) {
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-      }
+      waitUntilCallbackEnds(observed);
+    }
+  }
+
+  private void waitUntilCallbackEnds(long callbackSequence) {
+    while (getSequence() == callbackSequence && thread.isAlive()) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /**
+   * Returns whether the heap is full of objects that no callback holds. Unless the calling thread
+   * is in one, it first waits for the running callbacks that have a timeout.
+   */
+  static boolean isHeapExhausted() {
+    if (!isInCallback(getCurrent().sequence)) {
+      Watchdog.getMonitors().forEach(CallbackMonitor::waitUntilLimitedCallbackEnds);
+    }
+    return HeapUsage.isNearlyFull();
+  }
+
+  private void waitUntilLimitedCallbackEnds() {
+    long observed = getSequence();
+    if (isInCallback(observed) && Objects.requireNonNull(code).getPolicy().timeout() != null) {
+      waitUntilCallbackEnds(observed);
     }
   }
 
@@ -186,7 +208,7 @@ public final class CallbackMonitor {
     GuardedCode source = Objects.requireNonNull(code);
     String reason = takeAbortReason();
     if (reason == null && failure instanceof OutOfMemoryError error) {
-      if (source.getPolicy().timeout() == null || HeapUsage.isNearlyFull()) {
+      if (source.getPolicy().timeout() == null || isHeapExhausted()) {
         throw error;
       }
       reason = "ran out of memory";

@@ -40,14 +40,23 @@ final class Watchdog {
     var unused = HeapUsage.getAllocatedBytes(Thread.currentThread()) + HeapUsage.getFreeBytes();
     while (true) {
       LockSupport.parkNanos(TICK.toNanos());
-      OBSERVERS.removeIf(observer -> !observer.monitor.thread.isAlive());
-      boolean hasAbort = false;
-      for (Observer observer : OBSERVERS) {
-        observer.onTick();
-        hasAbort |= observer.abortReason != null;
+      try {
+        runTick();
+      } catch (OutOfMemoryError _) {
+        // The callback that has filled the heap gets this error too, and then releases it.
       }
-      AbortPoints.setArmed(hasAbort);
     }
+  }
+
+  private static void runTick() {
+    OBSERVERS.removeIf(observer -> !observer.monitor.thread.isAlive());
+    long longCallbackCount = OBSERVERS.stream().filter(Observer::hasLongCallback).count();
+    boolean hasAbort = false;
+    for (Observer observer : OBSERVERS) {
+      observer.onTick(Math.max(1, longCallbackCount));
+      hasAbort |= observer.abortReason != null;
+    }
+    AbortPoints.setArmed(hasAbort);
   }
 
   /** What the watchdog has seen of one thread's current callback. */
@@ -64,7 +73,12 @@ final class Watchdog {
       this.monitor = monitor;
     }
 
-    void onTick() {
+    /** Returns whether the callback of the previous tick is still running. */
+    boolean hasLongCallback() {
+      return CallbackMonitor.isInCallback(sequence) && monitor.getSequence() == sequence;
+    }
+
+    void onTick(long longCallbackCount) {
       long current = monitor.getSequence();
       GuardedCode code = monitor.getCode();
       if (current != sequence || code == null || !CallbackMonitor.isInCallback(current)) {
@@ -82,7 +96,7 @@ final class Watchdog {
           policy.onUninterruptible().accept(code.createFailure(reason));
         }
       } else if (policy.timeout() != null) {
-        abortReason = findExceededLimit(policy.timeout());
+        abortReason = findExceededLimit(policy.timeout(), longCallbackCount);
         if (abortReason != null) {
           tickCount = 0;
           monitor.abortCallback(sequence, abortReason);
@@ -91,9 +105,10 @@ final class Watchdog {
     }
 
     /**
-     * Growth counts only as far as this thread has allocated, and short-lived objects cause none.
+     * The long callbacks of a process share the limit. Growth counts only if this thread has
+     * allocated its share of that limit, and short-lived objects cause none.
      */
-    private @Nullable String findExceededLimit(Duration timeout) {
+    private @Nullable String findExceededLimit(Duration timeout, long longCallbackCount) {
       long allocatedBytes = HeapUsage.getAllocatedBytes(monitor.thread);
       long usedBytes = HeapUsage.getUsedBytes();
       if (tickCount == 1) {
@@ -102,9 +117,12 @@ final class Watchdog {
         maxGrowthBytes = HeapUsage.getFreeBytes() / 2;
       }
       minUsedBytes = Math.min(minUsedBytes, usedBytes);
-      if (Math.min(usedBytes - minUsedBytes, allocatedBytes - startAllocatedBytes)
-          > maxGrowthBytes) {
-        return "filled more than half of the free heap (%d MiB)".formatted(maxGrowthBytes >> 20);
+      if (usedBytes - minUsedBytes > maxGrowthBytes
+          && allocatedBytes - startAllocatedBytes > maxGrowthBytes / longCallbackCount) {
+        return "filled more than half of the free heap (%d MiB)%s"
+            .formatted(
+                maxGrowthBytes >> 20,
+                longCallbackCount > 1 ? " together with other callbacks" : "");
       }
       return tickCount > timeout.dividedBy(TICK)
           ? "ran for more than %d ms".formatted(timeout.toMillis())

@@ -1,6 +1,7 @@
 package io.sealflow.operators.custom;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
@@ -10,8 +11,12 @@ import io.sealflow.api.MapSlot;
 import io.sealflow.api.ObjectSlot;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.model.Component.Custom;
 import io.sealflow.operators.Fixtures;
+import io.sealflow.operators.OperatorOptions;
 import io.sealflow.operators.testing.ComponentHarness;
+import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.PoisonRecordException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -64,12 +70,13 @@ public class CollectionSlotTest {
     }
   }
 
-  private final ComponentHarness harness =
-      Fixtures.createHarness(
-          """
+  private static final String DEFINITION =
+      """
           {type: custom, class: %s, inputs: {events: events}, outputs: {out: {value: int64}},
           order_by: [time], release: prefix, paths: [{from: events, to: out, label: OW, gate: [key]}]}"""
-              .formatted(Scripted.class.getName()));
+          .formatted(Scripted.class.getName());
+
+  private ComponentHarness harness = Fixtures.createHarness(DEFINITION);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -133,6 +140,55 @@ public class CollectionSlotTest {
         elements.add(choice % 3 == 0 ? 0 : elements.size(), number);
       }
     }
+  }
+
+  @Test
+  void rangesAreRemovedAsFromAnArrayList() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Long> expected = new ArrayList<>();
+    for (int round = 0; round < 200; round++) {
+      List<Long> added = random.longs(random.nextInt(300)).boxed().toList();
+      expected.addAll(added);
+      int fromIndex = round % 4 == 0 ? 0 : random.nextInt(expected.size() + 1);
+      int toIndex =
+          round % 4 == 1 ? expected.size() : random.nextInt(fromIndex, expected.size() + 1);
+      expected.subList(fromIndex, toIndex).clear();
+
+      runCallback(
+          0,
+          state -> {
+            state.getList(list).addAll(added);
+            state.getList(list).subList(fromIndex, toIndex).clear();
+          });
+
+      assertThat(readState(0, state -> List.copyOf(state.getList(list)))).isEqualTo(expected);
+    }
+  }
+
+  /** Only the JDK's code and the list's run here, and neither is instrumented. */
+  @Test
+  void longOperationOfAListIsAborted() {
+    Custom definition = (Custom) Fixtures.loadComponent(DEFINITION);
+    CompletableFuture<PoisonRecordException> stuckCallback = new CompletableFuture<>();
+    CustomFactory factory =
+        CustomFactory.load(definition, getClass().getClassLoader())
+            .withCallbackPolicy(
+                new CallbackPolicy(
+                    Duration.ofMillis(200), List.of(), null, stuckCallback::complete));
+    harness =
+        new ComponentHarness(
+            definition.signature(),
+            output -> factory.createOperator(OperatorOptions.DEFAULT, output));
+    Consumer<State> searchList =
+        state -> {
+          state.getList(list).add(1L);
+          while (!stuckCallback.isDone() && state.getList(list).contains(1L)) {
+            Thread.onSpinWait();
+          }
+        };
+
+    assertThatThrownBy(() -> runCallback(0, searchList)).hasMessageContaining("ran for more than");
+    assertThat(stuckCallback).isNotDone();
   }
 
   @Test
