@@ -31,6 +31,8 @@ final class ProducerSession {
   /** Without new events for this long, retries no longer wait for the rest of their range. */
   private static final long IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final int SEAL_INTERVAL_DIVISOR = 4;
+
   /** Belongs to the {@link FlushScheduler}. */
   final ArrivalForecast.Sender arrivals = new ArrivalForecast.Sender();
 
@@ -64,6 +66,7 @@ final class ProducerSession {
 
   private long lastEventsNanos;
   private long lastOutcomeNanos;
+  private long lastAutomaticSealNanos;
   private boolean isWaitingForCommit;
   private boolean isAutomaticSealRefused;
   private boolean ended;
@@ -261,9 +264,21 @@ final class ProducerSession {
     if (automaticTime != SealMap.OPEN) {
       appendRequests();
     }
-    if (!ended && writer.getNextOffset() - writer.getCommittedOffset() < Short.MAX_VALUE) {
+    long nextOffset = writer.getNextOffset();
+    if (!ended && nextOffset - writer.getCommittedOffset() < Short.MAX_VALUE && isSealDue()) {
       sealAheadOfWaitingEvents(seal, automaticTime);
+      if (writer.getNextOffset() > nextOffset) {
+        lastAutomaticSealNanos = loop.getMonotonicNanos();
+      }
     }
+  }
+
+  /** Without credit, marks use up a reserve, so their interval grows with the wait. */
+  private boolean isSealDue() {
+    Backpressure current = backpressure;
+    return current == null
+        || loop.getMonotonicNanos() - lastAutomaticSealNanos
+            >= current.duration().toNanos() / SEAL_INTERVAL_DIVISOR;
   }
 
   /** Closes the writer, and fails the outstanding and all later requests. */
@@ -316,7 +331,11 @@ final class ProducerSession {
   private boolean endIfTimedOut() {
     ProducerRequest oldest =
         appendedRequests.isEmpty() ? waitingRequests.peek() : appendedRequests.peek();
-    boolean lacksCredit = appendedRequests.isEmpty() && !(isWaitingForCommit && writer.hasCredit());
+    // A full journal also refuses entries that were appended with credit, and marks.
+    boolean lacksCredit =
+        appendedRequests.isEmpty()
+            ? !(isWaitingForCommit && writer.hasCredit())
+            : writer.awaitsJournalSpace();
     if (lacksCredit && !options.hasCreditTimeout()) {
       lastOutcomeNanos = loop.getMonotonicNanos();
     }

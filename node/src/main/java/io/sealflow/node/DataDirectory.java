@@ -112,6 +112,7 @@ final class DataDirectory {
       channel.close();
       throw new IOException("the data directory " + path + " is in use by another process");
     }
+    new StartReserve(path).releaseIfDiskFull();
     Files.deleteIfExists(path.resolve(READY_FILE));
     channel.truncate(0).write(StandardCharsets.UTF_8.encode("" + ProcessHandle.current().pid()));
     if (!readOptionalFile(IDENTITY_FILE).equals(identity)) {

@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.FileMapping;
@@ -139,11 +140,12 @@ final class FileDisk implements Disk {
   private final Consumer<Throwable> onFailure;
   private final FileStore store;
   private final IntSupplier featureLevel;
+  private final DiskClaims claims;
   private final BackgroundQueue directoryQueue = new BackgroundQueue();
 
-  /** Opens an existing directory that no earlier release will read. */
+  /** Opens an existing directory that belongs to no node, and that no earlier release reads. */
   FileDisk(Path directory, Executor loop, Executor syncThreads, Consumer<Throwable> onFailure) {
-    this(directory, loop, syncThreads, onFailure, SoftwareRelease.CURRENT::maxLevel);
+    this(directory, loop, syncThreads, onFailure, SoftwareRelease.CURRENT::maxLevel, DiskClaims.UNSHARED);
   }
 
   /**
@@ -156,13 +158,15 @@ final class FileDisk implements Disk {
       Executor loop,
       Executor syncThreads,
       Consumer<Throwable> onFailure,
-      IntSupplier featureLevel) {
+      IntSupplier featureLevel,
+      DiskClaims claims) {
     this(
         directory,
         loop,
         syncThreads,
         onFailure,
         featureLevel,
+        claims,
         callUnchecked(() -> Files.getFileStore(directory)));
   }
 
@@ -172,7 +176,9 @@ final class FileDisk implements Disk {
       Executor syncThreads,
       Consumer<Throwable> onFailure,
       IntSupplier featureLevel,
+      DiskClaims claims,
       FileStore store) {
+    this.claims = claims;
     this.featureLevel = featureLevel;
     this.directory = directory;
     this.loop = loop;
@@ -217,7 +223,7 @@ final class FileDisk implements Disk {
   public Disk openDirectory(String name) {
     Path child = directory.resolve(name);
     runUnchecked(() -> DurableFiles.createDirectories(child));
-    return new FileDisk(child, loop, syncThreads, onFailure, featureLevel, store);
+    return new FileDisk(child, loop, syncThreads, onFailure, featureLevel, claims, store);
   }
 
   @Override
@@ -311,6 +317,11 @@ final class FileDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return callUnchecked(store::getUsableSpace);
+  }
+
+  @Override
+  public DiskClaims getClaims() {
+    return claims;
   }
 
   @Override

@@ -6,9 +6,9 @@ import io.sealflow.protocol.control.StorageRequests.ReportFullJournal;
 import io.sealflow.protocol.control.StorageRequests.RetainedBytes;
 import io.sealflow.protocol.control.StorageRequests.StorageAlarms;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.storage.journal.FileJournal;
-import io.sealflow.worker.WorkerRole;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -42,18 +42,20 @@ final class FullJournalReporter {
   }
 
   private void checkJournal() {
-    fullCheckCount = journal.hasCredit() ? 0 : fullCheckCount + 1;
+    fullCheckCount = journal.hasCredit() && !journal.isLeadLimited() ? 0 : fullCheckCount + 1;
     if (fullCheckCount >= MIN_FULL_CHECK_COUNT) {
       List<RetainedBytes> groups =
           journal.getRetainedBytes().entrySet().stream()
               .map(entry -> new RetainedBytes(entry.getKey(), entry.getValue()))
               .toList();
+      DiskClaim claim = disk.getClaims().getTotalClaim();
       DiskUsage usage =
           journal.isLimitedByDisk()
-              ? new DiskUsage(disk.getFreeBytes(), WorkerRole.measureShardBytes(disk))
+              ? new DiskUsage(disk.getFreeBytes(), claim.shardBytes(), claim.checkpointBytes())
               : null;
+      boolean isLeadLimited = journal.isLeadLimited() && journal.hasSpaceForLaggingLogs();
       controllers.call(
-          new ReportFullJournal(nodeId, groups, usage), CHECK_PERIOD, this::logAlarms, _ -> {});
+          new ReportFullJournal(nodeId, groups, usage, journal.isIndexFull(), isLeadLimited), CHECK_PERIOD, this::logAlarms, _ -> {});
     }
   }
 

@@ -17,6 +17,7 @@ import io.sealflow.node.pipeline.BarrierReporter;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
@@ -118,6 +119,10 @@ public final class NodeAssembly {
             .filter(node -> node.roles().contains(NodeRole.CONTROLLER))
             .map(NodeSpec::id)
             .toList();
+    if (!hasRole(NodeRole.WORKER)) {
+      DiskClaim claim = hasRole(NodeRole.INGEST) ? DiskClaim.JOURNAL_ONLY : DiskClaim.NONE;
+      context.disk().getClaims().setOwnClaim(claim);
+    }
     if (hasRole(NodeRole.INGEST) || hasRole(NodeRole.WORKER)) {
       journal = FileJournal.open(context.loop(), context.disk(), configuration.journalSettings());
     }
@@ -269,7 +274,6 @@ public final class NodeAssembly {
             settings,
             configuration.backgroundExecutor());
     agent.setWorkerStatusSource(role);
-    journal.setCheckpointBytes(role::getMaxStateBytes);
     return role;
   }
 

@@ -185,11 +185,13 @@ public final class NodeServer {
     }
     Disk disk =
         new FileDisk(
-            directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess, level::get);
+            directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess, level::get,
+ new DiskClaimFiles(directory.getPath(), System::nanoTime));
     long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     NodeContext context = new NodeContext(node, incarnation, loop, network, disk, metrics);
     JournalSettings journalSettings =
         JournalSettings.DEFAULT
+            .shareMemory(processNodeCount)
             .withBudgetBytes(settings.diskBudgetBytes())
             .fitToDisk(Files.getFileStore(directory.getPath()).getTotalSpace());
     NodeAssembly.Configuration configuration =
@@ -213,6 +215,7 @@ public final class NodeServer {
                 ? new CurrentRulesPlanner(backgroundThreads)
                 : UpgradePlanner.NONE,
             openArchive());
+    new StartReserve(directory.getPath()).startRestoring(loop, backgroundThreads);
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     startHttpServer(credential, guard);
 

@@ -93,6 +93,11 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean hasSpaceForLaggingLogs() {
+    return Arrays.stream(roles).anyMatch(CommittedLogs::hasSpaceForLaggingLogs);
+  }
+
+  @Override
   public long getEpoch(LogId log) {
     long epoch = 0;
     for (CommittedLogs role : roles) {

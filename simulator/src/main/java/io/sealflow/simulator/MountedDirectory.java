@@ -1,6 +1,7 @@
 package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.protocol.wire.SoftwareRelease;
@@ -115,6 +116,23 @@ final class MountedDirectory implements Disk {
     };
   }
 
+  /** The link is a copy, so that damage affects one name, but it takes no space. */
+  @Override
+  public void linkFile(Disk source, String name, String newName) {
+    if (!(source instanceof MountedDirectory other)
+        || !(other.directory.getEntries().get(name) instanceof StoredFile original)) {
+      Disk.super.linkFile(source, name, newName);
+      return;
+    }
+    ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(original.getSize()));
+    original.read(0, contents);
+    StoredFile link = new StoredFile();
+    link.write(0, contents.flip());
+    link.inode = original.inode;
+    changeNames(entries -> entries.put(newName, link));
+    disk.recordLink();
+  }
+
   @Override
   public Disk openDirectory(String name) {
     if (!directory.getEntries().containsKey(name)) {
@@ -159,6 +177,11 @@ final class MountedDirectory implements Disk {
   @Override
   public long getFreeBytes() {
     return disk.getFreeBytes();
+  }
+
+  @Override
+  public DiskClaims getClaims() {
+    return disk.getClaims();
   }
 
   @Override

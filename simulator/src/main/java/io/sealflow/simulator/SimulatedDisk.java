@@ -1,10 +1,13 @@
 package io.sealflow.simulator;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaim;
+import io.sealflow.protocol.env.DiskClaims;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,21 +32,37 @@ public final class SimulatedDisk {
     }
   }
 
+  /** The space that the directories of several nodes can share. */
+  private static final class FileSystem {
+    final List<SimulatedDisk> disks = new ArrayList<>();
+    long capacityBytes = 1L << 40;
+  }
+
   private final Simulation simulation;
   private final SimulatedNode node;
   private final SplittableRandom random;
   private StoredDirectory root = new StoredDirectory();
-  private long capacityBytes = 1L << 40;
+  private FileSystem fileSystem = new FileSystem();
+  private DiskClaim claim = DiskClaim.NONE;
   private long minSyncNanos = 100_000;
   private long maxSyncNanos = 2_000_000;
   private double cacheMissProbability;
   private boolean failsNextSync;
+  private boolean hasLinks;
   private long syncCount;
 
   SimulatedDisk(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
     this.node = node;
     random = simulation.splitRandom();
+    fileSystem.disks.add(this);
+  }
+
+  /** Moves this node's directory to the file system of {@code other}, with its capacity. */
+  public void shareFileSystem(SimulatedDisk other) {
+    fileSystem.disks.remove(this);
+    fileSystem = other.fileSystem;
+    fileSystem.disks.add(this);
   }
 
   /** Sets the range of a sync's duration; the default is 0.1 to 2 ms. */
@@ -54,7 +73,7 @@ public final class SimulatedDisk {
 
   /** Sets the total size of the files beyond which a write fails and stops the node. */
   public void setCapacityBytes(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    fileSystem.capacityBytes = capacityBytes;
   }
 
   /** Sets the probability with which a mapped file reports a page as absent from the page cache. */
@@ -84,6 +103,7 @@ public final class SimulatedDisk {
   public void restore(Snapshot snapshot) {
     node.crash();
     root = snapshot.root.copy();
+    claim = DiskClaim.NONE;
   }
 
   /** Returns the size of every file by its path, such as {@code journal/1.segment}. */
@@ -134,7 +154,16 @@ public final class SimulatedDisk {
   }
 
   public long getUsedBytes() {
-    return root.getSize();
+    if (!hasLinks) {
+      return root.getSize();
+    }
+    Map<Object, Long> sizesByInode = new HashMap<>();
+    root.collectSizes(sizesByInode);
+    return sizesByInode.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  void recordLink() {
+    hasLinks = true;
   }
 
   public long getSyncCount() {
@@ -145,8 +174,30 @@ public final class SimulatedDisk {
     return new MountedDirectory(this, root, loop);
   }
 
-  long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+  public long getFreeBytes() {
+    long freeBytes = fileSystem.capacityBytes;
+    for (SimulatedDisk disk : fileSystem.disks) {
+      freeBytes -= disk.getUsedBytes();
+    }
+    return Math.max(0, freeBytes);
+  }
+
+  public DiskClaims getClaims() {
+    return new DiskClaims() {
+      @Override
+      public void setOwnClaim(DiskClaim newClaim) {
+        claim = newClaim;
+      }
+
+      @Override
+      public DiskClaim getTotalClaim() {
+        DiskClaim total = DiskClaim.NONE;
+        for (SimulatedDisk disk : fileSystem.disks) {
+          total = total.addClaim(disk.claim);
+        }
+        return total;
+      }
+    };
   }
 
   void losePower(boolean keepsSomeWrites) {

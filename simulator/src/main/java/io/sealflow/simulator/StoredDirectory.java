@@ -76,6 +76,17 @@ final class StoredDirectory implements StoredEntry {
     }
   }
 
+  /** Adds the size of every file below this directory to {@code sizesByInode}. */
+  void collectSizes(Map<Object, Long> sizesByInode) {
+    for (StoredEntry entry : entries.values()) {
+      if (entry instanceof StoredDirectory directory) {
+        directory.collectSizes(sizesByInode);
+      } else {
+        sizesByInode.merge(((StoredFile) entry).inode, entry.getSize(), Math::max);
+      }
+    }
+  }
+
   /** Adds every file below this directory to {@code files}, by its path. */
   void collectFiles(String prefix, Map<String, StoredFile> files) {
     entries.forEach(

@@ -22,6 +22,9 @@ final class StoredFile implements StoredEntry {
   private long size;
   private long durableSize;
 
+  /** Equal for the hard links of one file, which take its space once. */
+  Object inode = new Object();
+
   @Override
   public long getSize() {
     return size;
@@ -103,6 +106,7 @@ final class StoredFile implements StoredEntry {
     copy.durablePages.putAll(dirtyPages);
     copy.size = size;
     copy.durableSize = size;
+    copy.inode = inode;
     return copy;
   }
 

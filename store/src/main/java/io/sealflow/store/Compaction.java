@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * progress.
  */
 final class Compaction {
+  /** On a disk with space for this many files, a merge need not watch the free space. */
+  private static final int MAX_CONCURRENT_MERGE_COUNT = 64;
+
   private final RunDirectory directory;
   private final List<Run> inputs;
   private final Run output = new Run();
@@ -49,8 +52,15 @@ final class Compaction {
   /** Returns false if the disk has no space. */
   boolean startFile(long expiredTime) {
     long inputBytes = inputs.stream().mapToLong(Run::getSizeBytes).sum();
-    if (directory.hasSpaceForCompaction(Math.min(inputBytes, RunFileWriter.MAX_FILE_BYTES))) {
-      merge = new FileMerge(directory, inputs, hashOffset, expiredTime, includesOldestRun);
+    long fileBytes = Math.min(inputBytes, RunFileWriter.MAX_FILE_BYTES);
+    if (directory.hasSpaceForCompaction(fileBytes)) {
+      // The merges of other stores and nodes may have been granted the same space.
+      long minFreeBytes =
+          directory.hasSpaceForCompaction(MAX_CONCURRENT_MERGE_COUNT * fileBytes)
+              ? 0
+              : directory.getDisk().getFreeBytes() - fileBytes;
+      merge =
+          new FileMerge(directory, inputs, hashOffset, expiredTime, includesOldestRun, minFreeBytes);
     }
     return merge != null;
   }

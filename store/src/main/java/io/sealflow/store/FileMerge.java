@@ -8,6 +8,8 @@ final class FileMerge {
   /** Bounds the duration of a merge that drops most of its entries. */
   private static final long MAX_INPUT_BYTES = 4L * RunFileWriter.MAX_FILE_BYTES;
 
+  private static final long SPACE_CHECK_INTERVAL_BYTES = 16 << 10;
+
   /**
    * What replaces the entries of the inputs before {@code endKey}.
    *
@@ -22,17 +24,24 @@ final class FileMerge {
   private final int hashOffset;
   private final long expiredTime;
   private final boolean dropsTombstones;
+  private final long minFreeBytes;
   private final long fileNumber;
   private final BackgroundTask<Result> task;
   private volatile boolean isCancelled;
 
-  /** Starts to merge the present contents of {@code runs}, which may change afterwards. */
+  /**
+   * Starts to merge the present contents of {@code runs}, which may change afterwards.
+   *
+   * @param minFreeBytes the free disk space below which the file ends early, or 0
+   */
   FileMerge(
       RunDirectory directory,
       List<Run> runs,
       int hashOffset,
       long expiredTime,
-      boolean dropsTombstones) {
+      boolean dropsTombstones,
+      long minFreeBytes) {
+    this.minFreeBytes = minFreeBytes;
     this.directory = directory;
     this.hashOffset = hashOffset;
     this.expiredTime = expiredTime;
@@ -76,8 +85,15 @@ final class FileMerge {
     try (RunFileWriter writer =
         new RunFileWriter(directory.getDisk(), fileNumber, estimateEntryCount())) {
       long inputBytes = 0;
+      long checkedBytes = 0;
       Entry entry = cursor.readNextEntry();
       while (entry != null && !writer.isFull() && inputBytes < MAX_INPUT_BYTES && !isCancelled) {
+        if (minFreeBytes > 0 && inputBytes - checkedBytes >= SPACE_CHECK_INTERVAL_BYTES) {
+          checkedBytes = inputBytes;
+          if (directory.getDisk().getFreeBytes() < minFreeBytes) {
+            break;
+          }
+        }
         inputBytes += entry.end - entry.start;
         if (entry.expiryTime > expiredTime) {
           writer.addEntry(entry);

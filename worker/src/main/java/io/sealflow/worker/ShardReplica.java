@@ -35,6 +35,7 @@ import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
+import io.sealflow.worker.shard.WorkerDiskSpace;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -66,6 +67,7 @@ final class ShardReplica
   private final NodeBudget memoryBudget;
   private final WorkerMemory.Buffers buffers;
   private final Disk directory;
+  private final WorkerDiskSpace diskSpace;
   private final BooleanSupplier hasSpillSpace;
   private final boolean holdsOutput;
   private final ArrivalLogs arrivalLogs;
@@ -84,6 +86,7 @@ final class ShardReplica
   private final Map<Integer, Long> emittedRowCounts = new HashMap<>();
   private boolean isStopped;
   private boolean isOutOfSpillSpace;
+  private boolean awaitsCheckpoint;
 
   /**
    * Creates a replica with empty state; {@link #readState} must follow unless it is at the start.
@@ -109,6 +112,7 @@ final class ShardReplica
             outputBudgetBytes / BUDGET_BYTES_PER_UNMATCHED_ROW,
             ArrivalLogs.getMinUnmatchedRowLimit(maxPendingRows));
     this.directory = directory;
+    diskSpace = resources.diskSpace();
     hasSpillSpace = resources.hasSpillSpace();
     holdsOutput =
         context.getStage().mode().hasWrittenOutputs()
@@ -120,7 +124,7 @@ final class ShardReplica
             pipeline,
             resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
-    driver = resources.createDriver(context, engine, steps, start, this::getEmittedRowCount);
+    driver = resources.createDriver(context, engine, steps, start, directory, this::getEmittedRowCount);
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
       OutputLog replaced = replacedLogs.openLog(outputs.size(), position, directory);
@@ -181,6 +185,7 @@ final class ShardReplica
   public boolean processInput() {
     unmatchedLogRows.forEach(UnmatchedLogRows::throwIfCorrupt);
     buffers.windows().setBytes(engine.getWindowStateBytes());
+    diskSpace.refreshClaim(memoryBudget);
     boolean isAtBoundary = isAtBoundary();
     if (isAtBoundary) {
       committedInput.onBoundary();
@@ -193,7 +198,7 @@ final class ShardReplica
     if (isAtInputLimit() || matchesAnyOutput(OutputLog::hasQueuedEntries)) {
       return false;
     }
-    boolean hasCredit = true;
+    boolean hasCredit = !(isAtBoundary && awaitsCheckpoint);
     boolean isCycleFull = false;
     for (OutputLog output : outputs) {
       hasCredit &= isAtBoundary ? output.hasCredit() : hasReserve(output);
@@ -223,7 +228,8 @@ final class ShardReplica
 
   @Override
   public boolean isInputPaused() {
-    return driver.isOutOfStateMemory()
+    return awaitsCheckpoint
+        || driver.isOutOfStateMemory()
         || outputs.stream()
             .anyMatch(
                 output ->
@@ -468,6 +474,16 @@ final class ShardReplica
   @Override
   public CheckpointPermits.Permit getCheckpointPermit() {
     return buffers.checkpoint();
+  }
+
+  @Override
+  public long getMaxGrowthBytes() {
+    return diskSpace.getMaxGrowthBytes();
+  }
+
+  @Override
+  public void setAwaitingCheckpoint(boolean isAwaiting) {
+    awaitsCheckpoint = isAwaiting;
   }
 
   @Override

@@ -4,12 +4,14 @@ import io.sealflow.protocol.control.ActivityRequests.ComponentState;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateStatistics;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
+import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -82,7 +84,7 @@ final class ShardReport {
     if (isOutOfStateMemory && !hasWarnedOfStateMemory) {
       hasWarnedOfStateMemory = true;
       LOGGER.warn(
-          "{} leaves its input in the logs whenever open windows fill its memory, until a seal closes some;"
+          "{} leaves its input in the logs whenever open windows fill its memory or half of its disk, until a seal closes some;"
               + " 'sealflow cluster status' names the producers that it waits for",
           context.getDescription());
     }
@@ -145,6 +147,21 @@ final class ShardReport {
   long getStateBytes() {
     Manifest manifest = store.getManifest();
     return manifest == null ? 0 : manifest.getStateFile().sizeBytes();
+  }
+
+  DiskClaim getDiskClaim() {
+    Manifest manifest = store.getManifest();
+    long checkpointBytes =
+        states.get() instanceof Running running
+            ? running.checkpointer().predictRequiredBytes()
+            : getStateBytes();
+    CheckpointDownload download = states.get().download();
+    return new DiskClaim(
+        0,
+        Math.max(checkpointBytes, download == null ? 0 : download.getMissingBytes()),
+        getStateBytes(),
+        0,
+        manifest == null ? 0 : manifest.getSizeBytes());
   }
 
   ShardStatus getStatus() {

@@ -21,15 +21,12 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
+import io.sealflow.worker.shard.WorkerDiskSpace;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/**
- * What the shard replicas of one node share.
- *
- * @param hasSpillSpace tests whether the disk has space for rows that no step needs yet
- */
+/** What the shard replicas of one node share. */
 record WorkerResources(
     WorkerSettings settings,
     Journal journal,
@@ -38,10 +35,15 @@ record WorkerResources(
     LogDependencies dependencies,
     WorkerMemory memory,
     InputBuffer inputBuffer,
-    BooleanSupplier hasSpillSpace,
+    WorkerDiskSpace diskSpace,
     ShardScheduler scheduler,
     Executor backgroundExecutor,
     StateExecutors stateExecutors) {
+  /** Tests whether the disk has space for rows that no step needs yet. */
+  BooleanSupplier hasSpillSpace() {
+    return diskSpace::hasSpillSpace;
+  }
+
   StageEngine.Context createEngineContext(
       ShardContext shard, StageEngine.Emitter emitter, Disk directory, CallbackPolicy policy) {
     Runnable listener = () -> shard.node().loop().execute(shard.listener()::onStateTaskDone);
@@ -71,6 +73,7 @@ record WorkerResources(
       StageEngine engine,
       StepRunner steps,
       Frontier start,
+      Disk directory,
       LongSupplier emittedRowCount) {
     int windowBytes = settings.getFeedWindowBytes(shard);
     return switch (shard.getStage().mode()) {
@@ -83,12 +86,13 @@ record WorkerResources(
               windowBytes,
               memory.budget(),
               memory.windowLimit(),
-              hasSpillSpace,
+              diskSpace,
+              () -> memory.budget().hasSpilledRows(directory),
               emittedRowCount);
       case ORDER ->
           new CutDriver(shard, engine, steps, start, windowBytes, settings.orderBufferBytes());
       case INHERITED_ORDER -> new InheritedOrderDriver(shard, engine, steps, start, windowBytes);
-      case TABLE -> ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace);
+      case TABLE -> ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace());
     };
   }
 }

@@ -15,6 +15,7 @@ import io.sealflow.protocol.control.WorkerStatusSource;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
@@ -41,6 +42,7 @@ import io.sealflow.worker.handover.BarrierParticipant;
 import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
+import io.sealflow.worker.shard.WorkerDiskSpace;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +72,6 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private final LocalShards shards;
   private EventLoop.@Nullable Timer switchTimer;
   private boolean hasPlacementChanged = true;
-  private boolean hasSpillSpace = true;
 
   /**
    * Starts the role.
@@ -93,7 +94,9 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
-    WorkerMemory memory = WorkerMemory.create(settings, this::getSpillSpaceBytes);
+    WorkerDiskSpace diskSpace =
+        new WorkerDiskSpace(shardsDirectory, settings.diskReserveBytes(), this::sumReplicaClaims);
+    WorkerMemory memory = WorkerMemory.create(settings, diskSpace::getSpillSpaceBytes);
     resources =
         new WorkerResources(
             settings,
@@ -108,8 +111,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 scheduler::getTotalBusyNanos),
             new LogDependencies(node.node().name(), metadata, feeds, writers),
             memory,
-            memory.createInputBuffer(node.disk(), this::getSpillSpaceBytes),
-            () -> hasSpillSpace,
+            memory.createInputBuffer(node.disk(), diskSpace::getBufferSpaceBytes),
+            diskSpace,
             scheduler,
             backgroundExecutor,
             StateExecutors.create(backgroundExecutor, memory.writeBuffers()));
@@ -118,13 +121,6 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
-  }
-
-  /** Returns the size of the files of all shards on {@code disk}, which is a node's. */
-  public static long measureShardBytes(Disk disk) {
-    return disk.listNames().contains(SHARDS_DIRECTORY)
-        ? disk.openDirectory(SHARDS_DIRECTORY).measureUsedBytes()
-        : 0;
   }
 
   /** Returns the dependencies of the shards on the disk of {@code node}. */
@@ -262,10 +258,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private void onTick() {
     updateShards();
     shards.onTick();
+    resources.diskSpace().updateClaim(resources.memory().budget());
     if (shards.getHosts().isEmpty()) {
       return;
     }
-    hasSpillSpace = getSpillSpaceBytes() > resources.settings().diskReserveBytes() / 2;
     long checkpointNanos = getReports().mapToLong(ShardReport::getCheckpointNanos).sum();
     shards.getHosts().forEach(host -> host.onTick(checkpointNanos));
   }
@@ -291,16 +287,8 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     return shards.getRetainedBytes();
   }
 
-  /** Returns the size of the largest checkpoint, without its spill files. */
-  public long getMaxStateBytes() {
-    return getReports().mapToLong(ShardReport::getStateBytes).max().orElse(0);
-  }
-
-  /** Leaves room for a checkpoint, without which no spill file can be deleted. */
-  private long getSpillSpaceBytes() {
-    return shardsDirectory.getFreeBytes()
-        - resources.settings().diskReserveBytes()
-        - getMaxStateBytes();
+  private DiskClaim sumReplicaClaims() {
+    return getReports().map(ShardReport::getDiskClaim).reduce(DiskClaim.NONE, DiskClaim::addClaim);
   }
 
   private void updateShards() {

@@ -114,7 +114,10 @@ public final class StorageAlarmService {
     }
     NodeRecord node = metadata.getNode(report.nodeId());
     boolean namesSink = !causes.isEmpty();
-    if (!namesSink && (disk == null || totalBytes > disk.shardBytes())) {
+    if (report.isLeadLimited()) {
+      causes.add(
+          "Only producers that have sealed ahead of others wait, and the remaining space is kept for those others; 'sealflow cluster status' names them.");
+    } else if (!namesSink && (disk == null || totalBytes > disk.shardBytes())) {
       causes.add(
           "It holds input that the workers have not finished; see 'sealflow cluster status' and 'sealflow explain'.");
     }
@@ -123,16 +126,23 @@ public final class StorageAlarmService {
             .formatted(
                 node == null ? report.nodeId() : node.spec().name(),
                 causes.stream().map(" "::concat).collect(Collectors.joining()),
-                disk == null
-                    ? "Or raise disk_budget, or free disk space."
-                    : describeDisk(disk, totalBytes));
+                disk == null ? describeLimit(report) : describeDisk(disk, totalBytes));
     return new Alarm(message, namesSink, loop.getMonotonicNanos());
+  }
+
+  private static String describeLimit(ReportFullJournal report) {
+    return report.isIndexFull()
+        ? "Its index has as many entries as the node's heap allows, so raising memory also helps."
+        : "Or raise disk_budget, or free disk space.";
   }
 
   private static String describeDisk(DiskUsage disk, long entryBytes) {
     String usage =
         "Its disk has only %s free, and its entries take %s."
             .formatted(formatMebibytes(disk.freeBytes()), formatMebibytes(entryBytes));
+    if (disk.claimedBytes() > 0) {
+      usage += " The next checkpoints need %s.".formatted(formatMebibytes(disk.claimedBytes()));
+    }
     return disk.shardBytes() == 0
         ? usage + " Free or add disk space."
         : ("%s The shards' state, checkpoints and copies of checkpoints take %s."

@@ -396,9 +396,9 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   }
 
   @Override
-  public void spill() {
+  public void spill(long maxBytes) {
     List<Run> oldest = new ArrayList<>();
-    long remainingBytes = chunkBytes - MemoryBudget.MAX_SPILL_BYTES;
+    long remainingBytes = chunkBytes - maxBytes;
     for (int rowCount = 0;
         rowCount < SPILL_ROW_COUNT
             && chunkBytes > remainingBytes

@@ -15,6 +15,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CorruptFileException;
+import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedNode;
@@ -187,7 +188,7 @@ class RowBufferTest {
             Column.of(
                 FieldType.INT64,
                 LongStream.range(0, rowCount).map(row -> row % laneCount).toArray())));
-    buffer.spill();
+    buffer.spill(MemoryBudget.MAX_SPILL_BYTES);
     readCount[0] = 0;
     for (int time = 100; time <= 3000; time += 100) {
       assertThat(
@@ -214,7 +215,7 @@ class RowBufferTest {
         rows.addRow(List.of(row * runCount + run, row + "x".repeat(1000)));
       }
       buffer.add(rows.build());
-      buffer.spill();
+      buffer.spill(MemoryBudget.MAX_SPILL_BYTES);
     }
     long initialBytes = measureHeapBytes();
 
@@ -263,7 +264,7 @@ class RowBufferTest {
     RowBuffer restored = createBuffer(ORDER, budget);
     for (int slice = 0; slice < batches.size(); slice++) {
       if (slice == sliceCount) {
-        buffer.spill();
+        buffer.spill(MemoryBudget.MAX_SPILL_BYTES);
       }
       restored.add(batches.get(slice).get());
     }

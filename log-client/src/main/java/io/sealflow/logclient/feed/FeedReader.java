@@ -46,6 +46,9 @@ public interface FeedReader {
   /** Returns whether a replica of a log that does not advance has recently had a full journal. */
   boolean isJournalFull();
 
+  /** As {@link #isJournalFull}, if that journal may have stopped a writer that a seal awaits. */
+  boolean isSealBlocked();
+
   /** Keeps {@link #isJournalFull} current until the next chunk is taken, even if chunks wait. */
   void requestProbes();
 

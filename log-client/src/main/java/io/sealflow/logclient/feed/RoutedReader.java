@@ -54,6 +54,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   private boolean isWaiting;
 
   private int fullJournalRoundCount;
+  private int blockedSealRoundCount;
   private boolean isClosed;
 
   RoutedReader(
@@ -133,6 +134,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   @Override
   public boolean isJournalFull() {
     return fullJournalRoundCount > 0;
+  }
+
+  @Override
+  public boolean isSealBlocked() {
+    return blockedSealRoundCount > 0;
   }
 
   @Override
@@ -219,6 +225,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     routes.recordReply(nodeId, reply);
     if (reply.isJournalFull()) {
       fullJournalRoundCount = FULL_JOURNAL_PROBE_ROUNDS * policy.roundsPerProbe();
+      if (!reply.hasSpaceForLaggingLogs()) {
+        blockedSealRoundCount = fullJournalRoundCount;
+      }
     }
   }
 
@@ -238,6 +247,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   void onRound(long round) {
     fullJournalRoundCount = Math.max(0, fullJournalRoundCount - 1);
+    blockedSealRoundCount = Math.max(0, blockedSealRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
     boolean hasSlowServer =

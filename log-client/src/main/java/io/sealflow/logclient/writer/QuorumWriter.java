@@ -170,6 +170,11 @@ public final class QuorumWriter implements LogWriter {
     return !hasReplicaCredit();
   }
 
+  /** Returns whether a quorum of the replicas answers, but gives no credit. */
+  public boolean awaitsJournalSpace() {
+    return isJournalFull() && channels.size() - getSuspectedNodes().size() >= QUORUM;
+  }
+
   @Override
   public boolean hasWindowCapacity() {
     return phase != Phase.OPENING && phase != Phase.CLOSED && window.hasCapacity();

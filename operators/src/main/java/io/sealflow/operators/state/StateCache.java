@@ -31,6 +31,7 @@ public final class StateCache implements AutoCloseable {
   private static final int LARGE_TABLE_DIVISOR = 4;
 
   private static final long MAX_EVICTED_BYTES = 32 << 20;
+  private static final int CONCURRENT_EVICTION_COUNT = 4;
 
   // Other engines evict only when they run. Once the pool is overcommitted by the first share of
   // its capacity, the running engine evicts in their place, down to the second share.
@@ -216,6 +217,10 @@ public final class StateCache implements AutoCloseable {
     long headroomBytes = Math.min(MAX_HEADROOM_BYTES, reservation.getBytes() / HEADROOM_DIVISOR);
     long byteCount =
         Math.min(MAX_EVICTED_BYTES, Math.max(excessBytes, urgentBytes) + headroomBytes);
+    // On a short disk, it evicts in parts. Other engines may be granted the same space at once.
+    while (byteCount > 2 * getBatchBytes() && !hasDiskSpace(CONCURRENT_EVICTION_COUNT * byteCount)) {
+      byteCount /= 2;
+    }
     boolean hasSpace =
         excessBytes == 0
             ? hasDiskSpace(byteCount)

@@ -15,12 +15,16 @@ public final class StorageRequests implements MessageCatalog {
    * Says that a node's journal gives writers no credit. The reply holds the alarm of that node.
    *
    * @param disk null unless the free disk space limits the journal
+   * @param isIndexFull whether the node's heap limits the journal
+   * @param isLeadLimited whether only the producers that have sealed ahead of others wait
    */
   @MessageType(id = 262)
   public record ReportFullJournal(
       int nodeId,
       List<RetainedBytes> groups,
-      @SinceRevision(value = 5, isOptional = true) @Nullable DiskUsage disk)
+      @SinceRevision(value = 5, isOptional = true) @Nullable DiskUsage disk,
+      @SinceRevision(value = 5, isOptional = true) boolean isIndexFull,
+      @SinceRevision(value = 5, isOptional = true) boolean isLeadLimited)
       implements ControlRequest<StorageAlarms> {
     @Override
     public Class<StorageAlarms> getReplyType() {
@@ -34,9 +38,11 @@ public final class StorageRequests implements MessageCatalog {
   /**
    * What a node knows of its disk, apart from its journal.
    *
-   * @param shardBytes the state, checkpoints and copies of checkpoints of its shards
+   * @param shardBytes the state, checkpoints and copies of checkpoints of the shards on it
+   * @param claimedBytes the free space that is kept for their next checkpoints
    */
-  public record DiskUsage(long freeBytes, long shardBytes) {}
+  public record DiskUsage(long freeBytes, long shardBytes,
+ @SinceRevision(value = 5, isOptional = true) long claimedBytes) {}
 
   /** Returns the alarms of all nodes. */
   @MessageType(id = 263, senders = Principal.Role.PRODUCER)

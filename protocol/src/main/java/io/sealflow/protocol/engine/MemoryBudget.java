@@ -25,8 +25,8 @@ public interface MemoryBudget {
     /** Releases the bytes that hold no rows. */
     void releaseSpareMemory();
 
-    /** Moves some rows to disk and releases their bytes with {@link #addUsage}. */
-    void spill();
+    /** Moves up to about {@code maxBytes} of rows to disk, and releases them with {@link #addUsage}. */
+    void spill(long maxBytes);
   }
 
   /** The rows of one buffer that cannot spill. */

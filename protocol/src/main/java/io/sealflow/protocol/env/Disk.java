@@ -31,6 +31,9 @@ public interface Disk {
 
   long getFreeBytes();
 
+  /** Returns the nodes' claims to the free bytes. */
+  DiskClaims getClaims();
+
   /** Returns the size of the files in this directory and below it. It visits each of them. */
   long measureUsedBytes();
 

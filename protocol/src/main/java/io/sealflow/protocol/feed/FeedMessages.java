@@ -7,6 +7,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 
 /**
@@ -148,6 +149,7 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param isJournalFull whether the server's writers wait for truncation
    * @param acceptsStreams whether the server has the capacity for the readers of a slow one
+   * @param hasSpaceForLaggingLogs whether only producers that have sealed ahead of others wait
    */
   @MessageType(id = 304)
   public record ProbeReply(
@@ -155,7 +157,8 @@ public final class FeedMessages implements MessageCatalog {
       int[] logIndexes,
       long[] committedOffsets,
       boolean isJournalFull,
-      boolean acceptsStreams)
+      boolean acceptsStreams,
+      @SinceRevision(value = 5, isOptional = true) boolean hasSpaceForLaggingLogs)
       implements Message {}
 
   /** Asks where the logs of an output of the active pipeline version end. */

@@ -42,6 +42,11 @@ public interface CommittedLogs {
     return false;
   }
 
+  /** Returns whether that journal is known to stop only producers that have sealed ahead. */
+  default boolean hasSpaceForLaggingLogs() {
+    return false;
+  }
+
   /** Returns an epoch that no committed entry of {@code log} here exceeds; 0 for a computed log. */
   default long getEpoch(LogId log) {
     return 0;

@@ -95,7 +95,8 @@ final class ProbeResponder {
             positions.logIndexes(),
             committedOffsets,
             logs.isJournalFull(),
-            load.acceptsStreams()));
+            load.acceptsStreams(),
+            logs.hasSpaceForLaggingLogs()));
   }
 
   /** A recovering replica never reports an offset that a reader could take for the log's end. */

@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ public final class FileJournal implements Journal {
     committer =
         new GroupCommitter(
             loop, files, writeBuffer, settings.minSyncInterval(), this::relocateRecord);
-    space = new JournalSpace(settings, files, committer, indexes);
+    space = new JournalSpace(settings, files, committer, indexes, directory.getClaims());
     compactor = new JournalCompactor(files, committer, indexes, space, this::copyRecord);
   }
 
@@ -228,9 +228,29 @@ public final class FileJournal implements Journal {
     return space.isLimitedByDisk();
   }
 
-  /** Makes the budget leave disk space for a checkpoint, without which no log is truncated. */
-  public void setCheckpointBytes(LongSupplier supplier) {
-    space.setCheckpointBytes(supplier);
+  /** Returns whether the heap limits the number of entries before their size reaches a limit. */
+  public boolean isIndexFull() {
+    return space.isIndexFull();
+  }
+
+  @Override
+  public boolean hasReserve(ReserveUse use) {
+    return space.hasReserve(use);
+  }
+
+  @Override
+  public void setLeadOffsets(ToLongFunction<LogId> leadOffsets) {
+    space.setLeadOffsets(leadOffsets);
+  }
+
+  @Override
+  public boolean isLeadLimited() {
+    return space.isLeadLimited();
+  }
+
+  @Override
+  public boolean hasSpaceForLaggingLogs() {
+    return space.hasSpaceForLaggingLogs();
   }
 
   /** Replaces the budget of the settings. */

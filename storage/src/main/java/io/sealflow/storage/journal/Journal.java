@@ -5,6 +5,7 @@ import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A log may have holes: entries that were never appended, or that are corrupt on disk.
  */
 public interface Journal {
+  /** A write that may free space, and so may use a part of the disk's reserve. */
+  enum ReserveUse {
+    /** Two other replicas have these entries, so a recovery needs them only after a failure. */
+    RECOVERY_OF_COMMITTED_ENTRIES,
+    RECOVERY_OF_TAIL,
+    /** Any entry without rows. */
+    MARK
+  }
+
   /**
    * Stores {@code entry}, replacing any entry at {@code offset}. Ignored below the start offset.
    *
@@ -73,10 +83,24 @@ public interface Journal {
    */
   boolean hasCredit(LogId log, long offset);
 
-  /**
-   * Returns true if {@code log} has no space for rows at {@code offset}; marks are still stored.
-   */
+  /** Returns true if {@code log} has no space for rows at {@code offset}. */
   boolean isFull(LogId log, long offset);
+
+  /** Returns whether the disk has space for {@code use}, even if its log {@link #isFull}. */
+  boolean hasReserve(ReserveUse use);
+
+  /**
+   * Sets the function that returns the offset from which a log's entries wait for the seals of
+   * other logs, or {@link Long#MAX_VALUE}. Such entries get only half of the space, so that the
+   * other logs can reach their seals.
+   */
+  void setLeadOffsets(ToLongFunction<LogId> leadOffsets);
+
+  /** Returns whether those entries have reached their limit. */
+  boolean isLeadLimited();
+
+  /** Returns whether every log has space, except those that are beyond their lead offsets. */
+  boolean hasSpaceForLaggingLogs();
 
   /** Adds a listener for entries that a read or a compaction found corrupt and removed. */
   void addCorruptionListener(Consumer<LogPosition> listener);

@@ -3,6 +3,7 @@ package io.sealflow.storage.journal;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -210,7 +211,9 @@ final class JournalFiles {
 
   /** Spill files and checkpoints share the disk, so a nearly full one gets the space back. */
   private int getMaxFreeFileCount() {
-    return directory.getFreeBytes() > 2 * reserveBytes ? MAX_FREE_FILES : 1;
+    DiskClaim claim = directory.getClaims().getTotalClaim();
+    long workerBytes = claim.checkpointBytes() + claim.growthBytes() + claim.shardBytes();
+    return directory.getFreeBytes() - workerBytes > 2 * reserveBytes ? MAX_FREE_FILES : 1;
   }
 
   private void deleteFile(JournalFile file) {

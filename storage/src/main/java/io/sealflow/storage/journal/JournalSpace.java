@@ -1,47 +1,54 @@
 package io.sealflow.storage.journal;
 
+import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
-import java.util.function.LongSupplier;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Measures the space that a journal uses, and applies the {@link CreditPolicy} to it. */
-final class JournalSpace {
+final class JournalSpace implements CreditPolicy.Growth {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
-  /** Bounds the index, which takes about 40 bytes of heap for each record. */
-  private static final long MAX_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
+  /** Beyond its limit, the index still takes one part in this many for the logs' shares. */
+  private static final int RECORD_SHARE_DIVISOR = 4;
 
-  /**
-   * The next checkpoint can be larger than the last, and cannot use the journal's free files. If it
-   * does not fit, nothing is ever truncated.
-   */
-  private static final double CHECKPOINT_GROWTH_FACTOR = 1.25;
+  private static final int MIN_SHARE_RECORD_COUNT = 16;
 
   private final JournalFiles files;
   private final GroupCommitter committer;
   private final LogMap<LogIndex> indexes;
+  private final DiskClaims claims;
   private final CreditPolicy creditPolicy;
   private final int fileBytes;
-  private final long reserveBytes;
+  private final long maxRecordCount;
   private long budgetBytes;
-  private LongSupplier checkpointBytes = () -> 0;
+  private ToLongFunction<LogId> leadOffsets = _ -> Long.MAX_VALUE;
   private long measuredWrittenBytes = -1;
   private long garbageBytes;
   private long liveBytes;
-  private boolean isLimitedByDisk;
+  private long recordCount;
+  private long shareRecordCount;
+
+  /** The size of the entries from each log's {@link Journal#setLeadOffsets lead offset} on. */
+  private long leadBytes;
+
+  private boolean hasSpaceForLaggingLogs;
 
   JournalSpace(
       JournalSettings settings,
       JournalFiles files,
       GroupCommitter committer,
-      LogMap<LogIndex> indexes) {
+      LogMap<LogIndex> indexes,
+      DiskClaims claims) {
     this.files = files;
     this.committer = committer;
     this.indexes = indexes;
-    creditPolicy = new CreditPolicy(settings.reserveBytes());
+    this.claims = claims;
     fileBytes = settings.fileBytes();
-    reserveBytes = settings.reserveBytes();
+    maxRecordCount = settings.maxRecordCount();
     budgetBytes = settings.budgetBytes();
+    creditPolicy = new CreditPolicy(settings.reserveBytes(), this);
   }
 
   long getLiveBytes() {
@@ -49,7 +56,11 @@ final class JournalSpace {
   }
 
   boolean isLimitedByDisk() {
-    return isLimitedByDisk;
+    return creditPolicy.isLimitedByDisk() && !isIndexFull();
+  }
+
+  boolean isIndexFull() {
+    return recordCount > maxRecordCount;
   }
 
   void setBudgetBytes(long newBudgetBytes) {
@@ -57,27 +68,45 @@ final class JournalSpace {
     measureUsage();
   }
 
-  void setCheckpointBytes(LongSupplier supplier) {
-    checkpointBytes = supplier;
+  void setLeadOffsets(ToLongFunction<LogId> newLeadOffsets) {
+    leadOffsets = newLeadOffsets;
   }
 
   boolean hasCredit() {
-    return creditPolicy.hasHeadroom(getUnmeasuredBytes())
-        && committer.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return creditPolicy.getHeadroomBytes() > 0 && getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
   boolean hasCredit(LogId log, long offset) {
-    return (hasCredit() && isWithinPart(log, offset))
-        || (committer.getQueuedBytes() < MAX_QUEUED_BYTES
-            && retainsLess(
-                log, offset, creditPolicy.getCreditShareBytes(log, getUnmeasuredBytes())));
+    return (hasCredit()
+            && isWithinPart(log, offset)
+            && !(isLeadLimited() && isLeading(log, offset)))
+        || (getQueuedBytes() < MAX_QUEUED_BYTES
+            && isWithinShare(log, offset, creditPolicy.getCreditShareBytes(log), 1));
   }
 
   boolean isFull(LogId log, long offset) {
-    long writtenBytes = getUnmeasuredBytes();
-    return committer.getQueuedBytes() > 2 * MAX_QUEUED_BYTES
-        || !((creditPolicy.acceptsAnyLog(writtenBytes) && isWithinPart(log, offset))
-            || retainsLess(log, offset, creditPolicy.getStorageShareBytes(log, writtenBytes)));
+    boolean isAccepted =
+        creditPolicy.acceptsEntriesInFlight(log)
+            && recordCount <= maxRecordCount + maxRecordCount / RECORD_SHARE_DIVISOR
+            && isWithinPart(log, offset)
+            && !(exceedsLeadFactor(2) && isLeading(log, offset));
+    return getQueuedBytes() > 2 * MAX_QUEUED_BYTES
+        || !(isAccepted || isWithinShare(log, offset, creditPolicy.getStorageShareBytes(log), 2));
+  }
+
+  boolean hasReserve(Journal.ReserveUse use) {
+    return creditPolicy.hasReserve(use)
+        && (use == Journal.ReserveUse.MARK || getQueuedBytes() <= 2 * MAX_QUEUED_BYTES);
+  }
+
+  /** Returns whether only leading logs lacked space at the last measurement. */
+  boolean hasSpaceForLaggingLogs() {
+    return hasSpaceForLaggingLogs;
+  }
+
+  /** Returns whether the leading logs have taken half of the space that is theirs or unused. */
+  boolean isLeadLimited() {
+    return exceedsLeadFactor(1);
   }
 
   /**
@@ -86,20 +115,18 @@ final class JournalSpace {
    * garbage alone withdraws no credit.
    */
   boolean needsCompaction() {
-    long headroomBytes = creditPolicy.getHeadroomBytes(getUnmeasuredBytes());
-    return garbageBytes > 2L * fileBytes + Math.clamp(headroomBytes, 0, liveBytes);
+    return garbageBytes
+        > 2L * fileBytes + Math.clamp(creditPolicy.getHeadroomBytes(), 0, liveBytes);
   }
 
-  /** Measures again, unless the journal has credit and has written nothing meanwhile. */
+  /** Measures again, also in an idle journal, because other nodes write to the same disk. */
   void refreshUsage() {
     creditPolicy.countPeriod();
-    if (getUnmeasuredBytes() != 0 || !hasCredit()) {
-      measureUsage();
-    }
+    measureUsage();
   }
 
   void measureUsage() {
-    long recordCount = 0;
+    recordCount = 0;
     liveBytes = 0;
     garbageBytes = 0;
     for (JournalFile file : files.getUsedFiles()) {
@@ -108,25 +135,60 @@ final class JournalSpace {
       garbageBytes += files.getOccupiedBytes(file) - file.liveBytes;
     }
     measuredWrittenBytes = committer.getWrittenBytes();
-    long availableBytes = files.getAvailableBytes();
     // Writers would wait in vain for the space of the logs' states, so the budget omits it.
     // Each truncation rewrites them, so it also omits the garbage of one earlier copy.
     long stateBytes = 0;
-    for (LogIndex index : indexes.getValues()) {
+    List<LogIndex> logs = indexes.getValues();
+    for (LogIndex index : logs) {
       stateBytes += index.getStateBytes();
     }
-    long unusedBudgetBytes =
+    long unusedBytes =
         budgetBytes - (files.getUsedBytes() - stateBytes - Math.min(stateBytes, garbageBytes));
-    long unusedDiskBytes =
-        availableBytes
-            - reserveBytes
-            - (long) (CHECKPOINT_GROWTH_FACTOR * (double) checkpointBytes.getAsLong());
-    isLimitedByDisk = unusedDiskBytes < unusedBudgetBytes && recordCount <= MAX_RECORD_COUNT;
-    long unusedBytes = Math.min(unusedBudgetBytes, unusedDiskBytes);
     creditPolicy.updateSpace(
-        recordCount > MAX_RECORD_COUNT ? Math.min(unusedBytes, 0) : unusedBytes,
-        availableBytes,
-        indexes.getValues());
+        isIndexFull() ? Math.min(unusedBytes, 0) : unusedBytes,
+        files.getAvailableBytes(),
+        claims.getTotalClaim(),
+        logs);
+    shareRecordCount =
+        Math.max(
+            MIN_SHARE_RECORD_COUNT,
+            maxRecordCount / RECORD_SHARE_DIVISOR / (logs.size() + 1));
+    leadBytes = 0;
+    if (creditPolicy.getSourceEntryBytes() > creditPolicy.getHeadroomBytes()) {
+      for (LogIndex index : logs) {
+        leadBytes += index.sumBytesFrom(leadOffsets.applyAsLong(index.log));
+      }
+    }
+    hasSpaceForLaggingLogs =
+        (creditPolicy.getHeadroomBytes() > 0 && !creditPolicy.isContended())
+            || logs.stream().allMatch(this::hasSpaceUnlessLeading);
+  }
+
+  private boolean hasSpaceUnlessLeading(LogIndex index) {
+    LogId log = index.log;
+    long offset = index.getEndOffset();
+    long shareBytes = creditPolicy.getCreditShareBytes(log);
+    return (creditPolicy.getHeadroomBytes() > 0 && isWithinPart(log, offset))
+        || isWithinShare(log, offset, shareBytes, 1)
+        || (shareBytes > 0 && isLeading(log, offset));
+  }
+
+  @Override
+  public long getWrittenBytes() {
+    return committer.getWrittenBytes() - measuredWrittenBytes;
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return committer.getQueuedBytes();
+  }
+
+  private boolean exceedsLeadFactor(int factor) {
+    return leadBytes > 0 && leadBytes / factor > creditPolicy.getHeadroomBytes();
+  }
+
+  private boolean isLeading(LogId log, long offset) {
+    return offset >= leadOffsets.applyAsLong(log);
   }
 
   private boolean isWithinPart(LogId log, long offset) {
@@ -134,12 +196,15 @@ final class JournalSpace {
     return partBytes == Long.MAX_VALUE || retainsLess(log, offset, partBytes);
   }
 
+  /** While the index is full, a share also ends at {@code recordFactor} shares of its records. */
+  private boolean isWithinShare(LogId log, long offset, long shareBytes, int recordFactor) {
+    LogIndex index = isIndexFull() ? indexes.get(log) : null;
+    return retainsLess(log, offset, shareBytes)
+        && (index == null || offset - index.getStartOffset() < recordFactor * shareRecordCount);
+  }
+
   private boolean retainsLess(LogId log, long offset, long limitBytes) {
     LogIndex index = indexes.get(log);
     return limitBytes > 0 && (index == null || index.hasFewerBytesBelow(offset, limitBytes));
-  }
-
-  private long getUnmeasuredBytes() {
-    return committer.getWrittenBytes() - measuredWrittenBytes;
   }
 }

@@ -137,12 +137,18 @@ final class LogIndex {
   /** Returns whether the entries below {@code offset} take less than {@code limitBytes}. */
   boolean hasFewerBytesBelow(long offset, long limitBytes) {
     long byteCount = liveBytes - getStateBytes();
-    if (offset < endOffset && byteCount >= limitBytes) {
+    return byteCount < limitBytes || byteCount - sumBytesFrom(offset) < limitBytes;
+  }
+
+  /** Returns the size of the entries at and after {@code offset}. */
+  long sumBytesFrom(long offset) {
+    long byteCount = 0;
+    if (offset < endOffset) {
       for (Map.Entry<Long, long[]> page : pages.tailMap(offset >> PAGE_BITS, true).entrySet()) {
-        byteCount -= sumAccountedBytes(page.getValue(), clampToSlot(page.getKey(), offset));
+        byteCount += sumAccountedBytes(page.getValue(), clampToSlot(page.getKey(), offset));
       }
     }
-    return byteCount < limitBytes;
+    return byteCount;
   }
 
   private void putEntry(JournalRecord record) {

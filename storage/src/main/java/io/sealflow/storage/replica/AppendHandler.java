@@ -71,6 +71,7 @@ final class AppendHandler {
     final EventRate eventRate;
     final ArrivalForecast.Sender arrivals = new ArrivalForecast.Sender();
     final MarkAdmission markAdmission = new MarkAdmission();
+    final MarkRateLimit markRateLimit = new MarkRateLimit();
     @Nullable Peer peer;
     long peerWriterId;
     long peerSegmentNumber;
@@ -424,9 +425,7 @@ final class AppendHandler {
         return;
       }
 
-      // Behind a gap, a mark frees no space, and no truncation can free its own.
-      boolean isBulk = entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows;
-      if ((!isBulk && offset <= tail.getOffset()) || !journal.isFull(append.log(), offset)) {
+      if (admitEntry(session, tail, offset, entry)) {
         tail.storeEntry(offset, entry);
         entryCount++;
         session.unreportedBytes += EntrySizes.estimateBytes(entry);
@@ -437,6 +436,24 @@ final class AppendHandler {
       }
       offset++;
     }
+  }
+
+  private boolean admitEntry(WriterSession session, SegmentTail tail, long offset, LogEntry entry) {
+    LogId log = session.replica.log;
+    if (entry instanceof LogEntry.Events || entry instanceof LogEntry.Rows) {
+      return !journal.isFull(log, offset);
+    }
+    if (offset != tail.getOffset()) {
+      // Behind a gap, a mark frees no space, and no truncation can free its own.
+      return offset < tail.getOffset() || journal.hasCredit(log, offset);
+    }
+    // Cuts and step markers follow the producers' entries, so those bound their number.
+    return journal.hasReserve(Journal.ReserveUse.MARK)
+        && (log.group().kind() != LogGroup.Kind.SOURCE
+            || session.markRateLimit.admitEntry(
+                journal.hasCredit(log, offset),
+                journal.getStartOffset(log),
+                session.lastContactNanos));
   }
 
   private void queueAcknowledgement(WriterSession session, boolean hasEntries, long nowNanos) {

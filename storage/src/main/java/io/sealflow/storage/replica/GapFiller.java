@@ -95,9 +95,8 @@ final class GapFiller {
   }
 
   private void startFetch(LogReplica replica) {
-    boolean recovering = replica.getRecord().status() == WrittenLog.Status.RECOVERING;
     FetchEntries request = replica.findGap();
-    if (request == null || (!recovering && journal.isFull(replica.log, request.fromOffset()))) {
+    if (request == null || !hasSpace(replica, request.fromOffset())) {
       return;
     }
     if (isBackground(replica, request)) {
@@ -112,6 +111,15 @@ final class GapFiller {
     int choice = replica.log.index() + failureCounts.getOrDefault(replica.log, 0);
     fetches.put(replica.log, new Fetch(replica, request, context.loop().getMonotonicNanos()));
     context.network().getPeer(candidates.get(choice % candidates.size())).send(request);
+  }
+
+  private boolean hasSpace(LogReplica replica, long offset) {
+    return !journal.isFull(replica.log, offset)
+        || (replica.getRecord().status() == WrittenLog.Status.RECOVERING
+            && journal.hasReserve(
+                offset < replica.getCommittedOffset()
+                    ? Journal.ReserveUse.RECOVERY_OF_COMMITTED_ENTRIES
+                    : Journal.ReserveUse.RECOVERY_OF_TAIL));
   }
 
   /** A restarted node acknowledges nothing in an open segment, so only a recovery waits for it. */
@@ -140,8 +148,10 @@ final class GapFiller {
       long byteCount = reply.entries().stream().mapToLong(EntrySizes::estimateBytes).sum();
       backgroundBudgetBytes += LogReplica.MAX_FETCH_BYTES - byteCount;
     }
+    // The replies to other fetches may have taken the space since this one was sent.
     boolean hasProgressed =
-        replica.storeFetched(admission.limitEntries(replica, peer.getNodeId(), reply));
+        hasSpace(replica, reply.request().fromOffset())
+            && replica.storeFetched(admission.limitEntries(replica, peer.getNodeId(), reply));
     comparator.handleFetched(replica, peer, reply);
     if (hasProgressed) {
       fetchedEntryCount += reply.entries().size();

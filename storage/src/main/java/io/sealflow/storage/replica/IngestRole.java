@@ -26,6 +26,7 @@ import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
@@ -88,6 +89,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
     network.setHandler(LogMessages.QueryPosition.class, this::reportPosition);
     journal.addCorruptionListener(this::handleCorruption);
+    journal.setLeadOffsets(this::getLeadOffset);
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
     context.loop().scheduleRepeating(TRANSFER_CHECK_PERIOD, appendHandler::checkTransfers);
@@ -402,6 +404,26 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
 
   @Override
   public boolean isJournalFull() {
-    return !journal.hasCredit();
+    return !journal.hasCredit() || journal.isLeadLimited();
+  }
+
+  @Override
+  public boolean hasSpaceForLaggingLogs() {
+    return journal.hasSpaceForLaggingLogs();
+  }
+
+  /** A producer leads if it has sealed a time that its source has not closed. */
+  private long getLeadOffset(LogId log) {
+    LogReplica replica = log.group().kind() == LogGroup.Kind.SOURCE ? replicas.get(log) : null;
+    if (replica == null) {
+      return Long.MAX_VALUE;
+    }
+    SegmentTail tail = replica.getTail();
+    ProducerState state =
+        tail == null ? replica.getRecord().baseState() : tail.getCheckpoint().state();
+    SourceClosure closure = metadata.getClosure(log);
+    return state.marks().getMinTime() > closure.region().getMinTime()
+        ? closure.getOffset(log.index())
+        : Long.MAX_VALUE;
   }
 }

@@ -67,6 +67,7 @@ public final class NodeBudget implements MemoryBudget {
   private long usedBytes;
   private long unspillableBytes;
   private long releasedBytes;
+  private long diskLimitBytes = Long.MAX_VALUE;
 
   /** By spill directory, the disk space for which a window waits. */
   private final Map<Disk, Long> spillRequests = new HashMap<>();
@@ -126,12 +127,12 @@ public final class NodeBudget implements MemoryBudget {
     while (isExceeded() && !buffers.isEmpty()) {
       Spillable largest =
           Collections.max(buffers, Comparator.comparingLong(Spillable::getMemoryBytes));
-      long spillBytes = Math.min(largest.getMemoryBytes(), MAX_SPILL_BYTES);
+      long spillBytes = Math.min(largest.getMemoryBytes(), Math.min(MAX_SPILL_BYTES, diskLimitBytes));
       if (spillBytes == 0 || spillBytes > spillSpaceBytes.getAsLong()) {
         return;
       }
       long previousBytes = usedBytes;
-      largest.spill();
+      largest.spill(spillBytes);
       if (usedBytes >= previousBytes) {
         // A buffer whose engine has thrown may count rows that it cannot spill, until it is closed.
         return;
@@ -235,8 +236,26 @@ public final class NodeBudget implements MemoryBudget {
             && usedBytes - unspillableBytes > currentBytes / 8);
   }
 
-  /** A nearly full heap lowers the capacity of the state pool, and the rows' limit with it. */
+  /** Limits the rows in memory, and each spill, to this node's part of the free disk space. */
+  public void setDiskLimitBytes(long byteCount) {
+    diskLimitBytes = byteCount;
+  }
+
+  /** Returns whether the engine with {@code spillDirectory} has waiting rows on disk. */
+  public boolean hasSpilledRows(Disk spillDirectory) {
+    return buffers.stream()
+        .anyMatch(
+            buffer ->
+                buffer.getSpilledRunCount() > 0
+                    && buffer.getSpillDirectory().equals(spillDirectory));
+  }
+
   public long getCurrentLimitBytes() {
+    return Math.min(diskLimitBytes, getHeapLimitBytes());
+  }
+
+  /** A nearly full heap lowers the capacity of the state pool, and the rows' limit with it. */
+  private long getHeapLimitBytes() {
     long capacityBytes = statePool.getCapacityBytes();
     return capacityBytes >= maxStateBytes
         ? limitBytes

@@ -28,7 +28,7 @@ class NodeBudgetTest {
     public void releaseSpareMemory() {}
 
     @Override
-    public void spill() {
+    public void spill(long maxBytes) {
       assertThat(++spillCount).isEqualTo(1);
     }
   }

@@ -26,6 +26,9 @@ public final class CheckpointDownload {
   /** The least silence after which another node is asked; about 2 s. */
   private static final int MIN_TIMEOUT_TICKS = 12;
 
+  /** The longest wait after a failed download; about 10 s. */
+  private static final int MAX_BACKOFF_TICKS = 64;
+
   /** The user of the checkpoint. */
   public interface Listener {
     /** Returns the nodes that may hold a usable checkpoint, the best first. */
@@ -57,6 +60,12 @@ public final class CheckpointDownload {
   private int silentTickCount;
   private int otherReplyCount;
 
+  /** What the staged files lack of the last usable offer. */
+  private long missingBytes;
+
+  private int backoffTickCount;
+  private int remainingBackoffTickCount;
+
   /** Starts to download a checkpoint of {@code shard} into {@code store}. */
   public CheckpointDownload(
       NodeContext node, ShardId shard, CheckpointStore store, Listener listener) {
@@ -71,7 +80,9 @@ public final class CheckpointDownload {
     if (manifest != null && !isVerifying() && !listener.isUsable(manifest)) {
       manifest = null;
     }
-    if (manifest == null) {
+    if (remainingBackoffTickCount > 0) {
+      remainingBackoffTickCount--;
+    } else if (manifest == null) {
       requestManifest();
     } else if (!isVerifying()) {
       if (silentTickCount++ == 0) {
@@ -97,12 +108,14 @@ public final class CheckpointDownload {
       return;
     }
     manifest = null;
-    if (store.stageFiles(offered.files()) >= store.getUsableBytes()) {
+    missingBytes = store.stageFiles(offered.files());
+    if (missingBytes >= store.getUsableBytes()) {
       listener.onDiskFull();
       return;
     }
     manifest = offered;
     sourceNode = nodeId;
+    remainingBackoffTickCount = 0;
     activeTickCount = 0;
     otherReplyCount = 0;
     silentTickCount = 0;
@@ -130,6 +143,7 @@ public final class CheckpointDownload {
       CheckpointWrites.writeBytes(file, receivedPosition, ByteBuffer.wrap(reply.bytes()), _ -> {});
     }
     receivedPosition += reply.bytes().length;
+    missingBytes -= reply.bytes().length;
     otherReplyCount = 0;
     silentTickCount = 0;
     listener.onChunkReceived();
@@ -138,6 +152,11 @@ public final class CheckpointDownload {
     } else {
       continueAtFile(copied, fileIndex + 1);
     }
+  }
+
+  /** Returns the disk space that the download still needs, as far as it is known. */
+  public long getMissingBytes() {
+    return Math.max(0, missingBytes);
   }
 
   /** Returns the node whose checkpoint has last been chosen. */
@@ -229,5 +248,7 @@ public final class CheckpointDownload {
   private void abandonManifest(String reason) {
     LOGGER.warn("Cannot copy the checkpoint of {} from node {}: {}", shard, sourceNode, reason);
     manifest = null;
+    remainingBackoffTickCount = backoffTickCount;
+    backoffTickCount = Math.min(MAX_BACKOFF_TICKS, 2 * backoffTickCount + 1);
   }
 }

@@ -54,6 +54,12 @@ public final class Checkpointer {
 
     /** Returns a permit that is released with the replica. */
     CheckpointPermits.Permit getCheckpointPermit();
+
+    /** Returns how much the state may grow between two checkpoints, so that they fit the disk. */
+    long getMaxGrowthBytes();
+
+    /** While {@code isAwaiting}, the replica starts only the input that a peer needs of it. */
+    void setAwaitingCheckpoint(boolean isAwaiting);
   }
 
   private record Candidate(Manifest manifest, BooleanSupplier commitBarrier) {}
@@ -76,6 +82,7 @@ public final class Checkpointer {
   private final Target target;
   private final String fingerprint;
   private final CheckpointSchedule schedule;
+  private final CheckpointSpace space;
 
   /** The files of the checkpoint in progress; empty if there is none. */
   private List<String> pendingNames = List.of();
@@ -89,6 +96,10 @@ public final class Checkpointer {
 
   /** The spill files that {@link #snapshot} refers to; null while the replica pauses for it. */
   private @Nullable List<String> snapshotSpillNames;
+
+  // Of the checkpoint in progress: the heap of its state, and what it has written of its file.
+  private long pendingHeapBytes;
+  private long pendingFileBytes;
 
   private long snapshotNanos;
   private long pauseNanos;
@@ -107,6 +118,7 @@ public final class Checkpointer {
   private boolean isInheritedStateDue;
 
   private boolean isRequested;
+  private boolean isSuspended;
   private long startedCount;
   private long installedNumber;
   private boolean hasReportedFullDisk;
@@ -126,7 +138,13 @@ public final class Checkpointer {
     this.target = target;
     this.fingerprint = fingerprint;
     schedule = new CheckpointSchedule(context.node().loop(), interval);
-    isInheritedStateDue = store.getManifest() == null && context.inheritsState();
+    Manifest manifest = store.getManifest();
+    space =
+        manifest == null
+            ? new CheckpointSpace(0, 0)
+            : new CheckpointSpace(
+                manifest.getStateFile().sizeBytes(), target.getEngine().getDirtyBytes());
+    isInheritedStateDue = manifest == null && context.inheritsState();
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }
@@ -144,6 +162,13 @@ public final class Checkpointer {
   /** Returns whether the last checkpoint that was due had no disk space. */
   public boolean isDiskFull() {
     return hasReportedFullDisk;
+  }
+
+  /** Returns the disk space that the checkpoint in progress still needs, or else the next one. */
+  public long predictRequiredBytes() {
+    long fileBytes = space.predictFileBytes(target.getEngine().getDirtyBytes());
+    // The installation of a file frees its predecessor.
+    return Math.max(0, fileBytes - (pendingNames.isEmpty() ? 0 : pendingFileBytes));
   }
 
   /** Returns whether a checkpoint of this run has taken effect. */
@@ -165,6 +190,7 @@ public final class Checkpointer {
    * Advances the schedule. With {@code isSuspended}, only {@link #expediteCheckpoint} starts one.
    */
   public void onTick(long nodeCostNanos, boolean isDiskShort, boolean isSuspended) {
+    this.isSuspended = isSuspended;
     long receivedBytes = target.getReceivedBytes();
     idleTickCount = receivedBytes == lastReceivedBytes ? idleTickCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
@@ -197,6 +223,11 @@ public final class Checkpointer {
    * replica pauses, and must then be called again before the replica processes input.
    */
   public boolean onBoundary() {
+    boolean requiresPause = requiresPause();
+    target.setAwaitingCheckpoint(requiresPause);
+    // After a failure, the schedule limits the attempts.
+    isDue |= requiresPause && pendingNames.isEmpty() && !hasReportedFullDisk;
+
     // A checkpoint without memory becomes due again at the next tick.
     isDue = isInheritedStateDue || (isDue && target.getCheckpointPermit().tryAcquire());
     isInheritedStateDue = false;
@@ -228,6 +259,8 @@ public final class Checkpointer {
               components,
               target.createCommitBarrier());
       startedCount++;
+      pendingHeapBytes = target.getEngine().getDirtyBytes();
+      pendingFileBytes = 0;
       snapshotNanos = 0;
       snapshotSpillNames = null;
       pendingNames = List.of(snapshot.writer.getName());
@@ -237,6 +270,16 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  private boolean requiresPause() {
+    return !isSuspended
+        && space.requiresPause(
+            target.getEngine().getDirtyBytes(),
+            target.getMaxGrowthBytes(),
+            snapshot != null && !hasReportedFullDisk,
+            context.node().loop().getMonotonicNanos())
+        && (!pendingNames.isEmpty() || hasChanged());
   }
 
   /** Returns whether {@link #continueSnapshot} has work. */
@@ -307,6 +350,9 @@ public final class Checkpointer {
           () -> {
             pendingNames = List.of();
             installedNumber = startedCount;
+            space.recordCheckpoint(pendingFileBytes, pendingHeapBytes);
+            ticksSinceCleanup = CLEANUP_TICKS;
+            context.listener().onReady();
           });
     }
   }
@@ -320,6 +366,7 @@ public final class Checkpointer {
   private void writeSlice(Snapshot current) {
     long startNanos = context.node().loop().getMonotonicNanos();
     boolean isComplete = current.writer.writeSlice();
+    pendingFileBytes = current.writer.getSizeBytes();
     snapshotNanos += context.node().loop().getMonotonicNanos() - startNanos;
     if (snapshotSpillNames == null && (isComplete || !current.writer.isBlocking())) {
       snapshotSpillNames = target.getSpillFiles();

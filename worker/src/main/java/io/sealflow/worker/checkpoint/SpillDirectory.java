@@ -2,6 +2,7 @@ package io.sealflow.worker.checkpoint;
 
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
@@ -92,6 +93,11 @@ final class SpillDirectory implements Disk {
   @Override
   public long getFreeBytes() {
     return directory.getFreeBytes();
+  }
+
+  @Override
+  public DiskClaims getClaims() {
+    return directory.getClaims();
   }
 
   @Override

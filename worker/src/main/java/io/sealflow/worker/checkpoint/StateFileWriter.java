@@ -65,6 +65,10 @@ final class StateFileWriter {
     return sizeBytes - syncedBytes >= 2 * CheckpointWrites.SYNC_INTERVAL_BYTES;
   }
 
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
   String getName() {
     return name;
   }

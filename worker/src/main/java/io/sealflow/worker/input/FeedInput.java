@@ -160,6 +160,12 @@ public final class FeedInput {
     return reader.isJournalFull();
   }
 
+  /** As {@link #probeFullJournal}, for the writers that a seal awaits. */
+  boolean probeBlockedSeal() {
+    reader.requestProbes();
+    return reader.isSealBlocked();
+  }
+
   /** Returns the encoded size of the chunks that have been taken. */
   long getReceivedBytes() {
     return receivedBytes;

@@ -11,6 +11,7 @@ import io.sealflow.store.budget.NodeBudget;
 import io.sealflow.worker.shard.Cycles;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.WorkerDiskSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class UnorderedDriver implements InputDriver {
   private final StageEngine engine;
   private final StepRunner steps;
 
-  private final BooleanSupplier hasSpillSpace;
+  private final WorkerDiskSpace diskSpace;
+  private final BooleanSupplier hasSpilledRows;
   private final NodeBudget memoryBudget;
   private final WindowStateLimit windowLimit;
   private final boolean isSealed;
@@ -82,7 +84,8 @@ public final class UnorderedDriver implements InputDriver {
       int windowBytes,
       NodeBudget memoryBudget,
       WindowStateLimit windowLimit,
-      BooleanSupplier hasSpillSpace,
+      WorkerDiskSpace diskSpace,
+      BooleanSupplier hasSpilledRows,
       LongSupplier emittedRowCount) {
     this.emittedRowCount = emittedRowCount;
     this.memoryBudget = memoryBudget;
@@ -91,7 +94,8 @@ public final class UnorderedDriver implements InputDriver {
     this.engine = engine;
     this.steps = steps;
 
-    this.hasSpillSpace = hasSpillSpace;
+    this.diskSpace = diskSpace;
+    this.hasSpilledRows = hasSpilledRows;
     isSealed = context.getStage().mode().emitsOnlyAtSteps();
     hasUnboundedFanOut = !isSealed && engine.hasUnboundedFanOut();
     for (GroupPosition position : start.feeds()) {
@@ -338,9 +342,23 @@ public final class UnorderedDriver implements InputDriver {
         isExhausted
             && inputs.stream()
                 .anyMatch(input -> input.isAwaited && input.chunks.probeFullJournal());
-    boolean isSpilling = isExhausted && !isSealed && !isHeapFull() && hasSpillSpace.getAsBoolean();
-    isOutOfStateMemory = isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull());
+    boolean isSpilling = isExhausted && !isSealed && !isHeapFull() && diskSpace.hasSpillSpace();
+    isOutOfStateMemory =
+        (isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull()))
+            || (exceedsDiskShare(isExhausted) && (hasStep || !isSealBlocked()));
     updateReadAhead(hasLimit, hasStep);
+  }
+
+  /** What waits for a seal leaves half of the disk to the rows that the next steps will need. */
+  private boolean exceedsDiskShare(boolean hasLargeWindows) {
+    return !diskSpace.hasSpareSpace()
+        && context.readsSteps()
+        && getReceivedBytes() >= admittedBytesEnd
+        && (hasLargeWindows || hasSpilledRows.getAsBoolean());
+  }
+
+  private boolean isSealBlocked() {
+    return inputs.stream().anyMatch(input -> input.isAwaited && input.chunks.probeBlockedSeal());
   }
 
   private void updateReadAhead(boolean hasLimit, boolean hasStep) {
@@ -417,7 +435,8 @@ public final class UnorderedDriver implements InputDriver {
 
   /** An input that no step awaits opens no window. */
   private boolean hasSpaceWithoutStep(Input input) {
-    return !(isOutOfStateMemory && input.isAwaited) && hasSpillSpace.getAsBoolean();
+    return !(isOutOfStateMemory && input.isAwaited)
+        && (diskSpace.hasSpillSpace() || (diskSpace.hasMinReadAheadSpace() && isSealBlocked()));
   }
 
   private static @Nullable FeedChunk pollChunkBelow(Input input, long[] endOffsets) {

@@ -1,0 +1,330 @@
+package io.sealflow.node;
+
+import static io.sealflow.node.SmallDiskCluster.JOURNAL;
+import static io.sealflow.node.SmallDiskCluster.RESERVE_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.api.FieldType;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.node.SmallDiskCluster.Layout;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
+import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Several nodes share disks that are smaller than the input. No disk may run out of space, and the
+ * cluster must drain by itself.
+ */
+class ShortDiskTest {
+  private static final int BATCH_ROW_COUNT = 200;
+  private static final int ROW_BYTES = 30;
+  private static final int KEY_STATE_BYTES = 80;
+  private static final long BATCH_BYTES = BATCH_ROW_COUNT * ROW_BYTES;
+  private static final Duration STALL = Duration.ofSeconds(8);
+  private static final String SOURCE =
+      """
+      pipeline: totals
+      sources:
+        events:
+          fields: {event_time: timestamp, key: int64, p1: int64, p2: int64, p3: int64}
+          derived: {second: "window(event_time, '1s')", day: "window(event_time, '1d')"}
+          seal: [%s]
+          producers: %d
+          session_timeout: never
+      """;
+  private static final String TOTALS =
+      """
+      components:
+        totals: {type: aggregate, input: events, by: [day], compute: {n: count(*)}}
+      sinks: [totals]
+      """;
+  private static final String LARGE_STATE =
+      """
+      components:
+        per_key:
+          type: aggregate
+          input: events
+          by: [key, day]
+          compute: {n: count(*), a: max(p1), b: max(p2), c: max(p3)}
+        totals: {type: aggregate, input: per_key, by: [day], compute: {n: sum(n)}}
+      sinks: [totals]
+      """;
+  private static final String WAITING_ROWS =
+      """
+      components:
+        totals: {type: aggregate, input: events, by: [day], compute: {n: count(*)}}
+        holds:
+          type: threshold
+          input: events
+          by: [key, day]
+          order_by: [event_time, p1]
+          when: sum(p1 % 100) >= 1000
+          select: {a: p2, b: p3}
+      sinks: [totals, holds]
+      """;
+
+  private final List<Sender> senders = new ArrayList<>();
+  private Simulation simulation;
+  private SplittableRandom random;
+  private SmallDiskCluster cluster;
+  private long savedCount;
+
+  /** Sends its batches as fast as they are saved, and seals each second. */
+  private final class Sender {
+    final Producer producer;
+    final List<CompletableFuture<?>> results = new ArrayList<>();
+
+    Sender(SealflowClient client) {
+      ProducerOptions options =
+          ProducerOptions.of("events", "" + senders.size()).withoutCreditTimeout();
+      producer = cluster.waitFor(client.openProducer(options));
+      senders.add(this);
+    }
+
+    void start(int batchCount, int batchesPerSecond, long keyCount) {
+      CompletableFuture<?> previous = CompletableFuture.completedFuture(null);
+      for (int index = 0; index < batchCount; index++) {
+        long timeMillis = index / batchesPerSecond * 1000L;
+        boolean endsSecond = (index + 1) % batchesPerSecond == 0;
+        previous =
+            previous.thenCompose(
+                _ -> {
+                  var result = producer.sendBatch(createBatch(timeMillis, keyCount));
+                  if (endsSecond) {
+                    results.add(producer.seal(timeMillis + 1000));
+                  }
+                  return result.thenRun(() -> savedCount += BATCH_ROW_COUNT);
+                });
+      }
+      results.add(previous);
+    }
+
+    void finish() {
+      cluster.waitFor(results.getFirst());
+      results.forEach(cluster::waitFor);
+    }
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("sealflow.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("sealflow.seedCount", 4));
+  }
+
+  /** The state is about a fifth of the disk, and may first arise from the backlog. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void backlogLeavesSpaceForTheCheckpointsOfAllWorkers(long seed) {
+    startSimulation(seed);
+    long diskBytes = random.nextLong(6, 11) * RESERVE_BYTES;
+    Layout layout = seed % 2 == 0 ? Layout.ONE_WORKER : Layout.SEVERAL_NODES;
+    int producerCount = random.nextInt(2, 6);
+    startCluster(layout, diskBytes, JOURNAL);
+    cluster.deployPipeline(
+        SOURCE.formatted("second", producerCount) + LARGE_STATE, random.nextInt(1, 4));
+    openSenders(producerCount, simulation.addClient());
+    int batchCount = (int) (2 * diskBytes / BATCH_BYTES / producerCount);
+
+    senders.forEach(sender -> sender.start(batchCount, 5, diskBytes / 5 / KEY_STATE_BYTES));
+    long pauseCount = random.nextBoolean() ? 0 : random.nextLong(diskBytes / 2 / ROW_BYTES);
+    cluster.waitUntil(() -> savedCount >= pauseCount);
+    cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
+    waitUntilStalled();
+    assertThat(savedCount).isLessThan((long) producerCount * batchCount * BATCH_ROW_COUNT);
+    assertThat(cluster.getStorageAlarms())
+        .isNotEmpty()
+        .allSatisfy(alarm -> assertThat(alarm).contains("Its disk").doesNotContain("disk_budget"));
+    cluster.getSeparateWorkers().forEach(SimulatedNode::resume);
+    restartSomeNodes();
+
+    verifyTotals();
+  }
+
+  /** One second of the lagging producers exceeds their shares of the reserve. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leadingProducersLeaveSpaceForTheLaggingOnes(long seed) {
+    startSimulation(seed);
+    long diskBytes = random.nextLong(8, 13) * RESERVE_BYTES;
+    int leadingCount = random.nextInt(1, 7);
+    int laggingCount = random.nextInt(1, 7);
+    long secondBytes = random.nextLong(RESERVE_BYTES / 4, diskBytes / 14);
+    startCluster(Layout.values()[(int) (seed % Layout.values().length)], diskBytes, JOURNAL);
+    cluster.deployPipeline(
+        SOURCE.formatted("key, second", leadingCount + laggingCount) + WAITING_ROWS,
+        random.nextInt(1, 4));
+    openSenders(leadingCount + laggingCount, simulation.addClient());
+    int leadingRate = (int) (secondBytes / BATCH_BYTES / leadingCount);
+    int laggingRate = (int) (secondBytes / BATCH_BYTES / laggingCount);
+    int secondCount = (int) (2 * diskBytes / secondBytes);
+
+    for (Sender sender : senders.subList(0, leadingCount)) {
+      sender.start(secondCount * leadingRate, leadingRate, 100);
+    }
+    waitUntilStalled();
+    assertThat(cluster.getStorageAlarms()).anyMatch(alarm -> alarm.contains("sealed ahead"));
+    restartSomeNodes();
+    for (Sender sender : senders.subList(leadingCount, senders.size())) {
+      sender.start(secondCount * laggingRate, laggingRate, 100);
+    }
+
+    verifyTotals();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recoveriesLeaveSpaceOnAReplicaWithGaps(long seed) {
+    startSimulation(seed);
+    int producerCount = random.nextInt(4, 20);
+    startCluster(Layout.ONE_WORKER, 12 * RESERVE_BYTES, JOURNAL);
+    simulation.getNode(0).getDisk().setCapacityBytes(random.nextLong(2, 4) * RESERVE_BYTES);
+    cluster.deployPipeline(SOURCE.formatted("second", producerCount) + TOTALS, 1);
+    SimulatedClient process = simulation.addClient();
+    openSenders(producerCount, process);
+    cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
+    int batchCount = (int) (6 * RESERVE_BYTES / BATCH_BYTES / producerCount);
+    senders.forEach(sender -> sender.start(batchCount, 5, 100));
+    senders.forEach(Sender::finish);
+
+    process.crash();
+    cluster.runFor(Duration.ofSeconds(15));
+    cluster.getSeparateWorkers().forEach(SimulatedNode::resume);
+    senders.clear();
+    openSenders(producerCount, simulation.addClient());
+    senders.forEach(sender -> sender.start(0, 1, 100));
+
+    verifyTotals();
+  }
+
+  /** Even seeds seal automatically. Odd ones call {@code seal}, as an earlier client would. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sealsOfIdleProducersUseUpNoReserve(long seed) {
+    startSimulation(seed);
+    startCluster(Layout.ONE_WORKER, 3 * RESERVE_BYTES, JOURNAL);
+    cluster.deployPipeline(SOURCE.formatted("event_time", 21) + TOTALS, 1);
+    openSenders(1, simulation.addClient());
+    cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
+    senders.getFirst().start((int) (4 * RESERVE_BYTES / BATCH_BYTES), 5, 100);
+    List<Producer> idleProducers = openIdleProducers(1, 20, seed % 2 == 0);
+
+    cluster.runFor(Duration.ofSeconds(120));
+    cluster.getSeparateWorkers().forEach(SimulatedNode::resume);
+
+    senders.getFirst().finish();
+    idleProducers.forEach(producer -> cluster.waitFor(producer.sealAll()));
+    verifyTotals();
+  }
+
+  @Test
+  void sealsOfIdleProducersKeepTheIndexWithinItsLimit() {
+    startSimulation(1);
+    long maxRecordCount = 4000;
+    startCluster(
+        Layout.ONE_WORKER,
+        1L << 30,
+        new JournalSettings(
+            1 << 20, 16 << 10, 64L << 30, 64 << 20, Duration.ofMillis(2), maxRecordCount));
+    cluster.deployPipeline(SOURCE.formatted("event_time", 20) + TOTALS, 1);
+    cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
+    openIdleProducers(0, 20, true);
+
+    cluster.runFor(Duration.ofSeconds(120));
+
+    assertThat(simulation.getNode(0).getMetric("sealflow_ingest_entries_total"))
+        .isBetween(0.9 * maxRecordCount, 1.5 * maxRecordCount);
+    assertThat(cluster.getStorageAlarms()).isNotEmpty().allMatch(text -> text.contains("heap"));
+  }
+
+  private void startSimulation(long seed) {
+    simulation = new Simulation(seed);
+    random = new SplittableRandom(seed);
+  }
+
+  private void startCluster(Layout layout, long diskBytes, JournalSettings journal) {
+    long memoryBudgetBytes = RESERVE_BYTES << random.nextInt(4);
+    cluster = new SmallDiskCluster(simulation, layout, diskBytes, memoryBudgetBytes, journal);
+  }
+
+  private void openSenders(int count, SimulatedClient process) {
+    SealflowClient client = cluster.connect(process);
+    IntStream.range(0, count).forEach(_ -> new Sender(client));
+  }
+
+  private List<Producer> openIdleProducers(int firstNumber, int count, boolean isAutomatic) {
+    SimulatedClient process = simulation.addClient();
+    SealflowClient client = cluster.connect(process);
+    List<Producer> producers = new ArrayList<>();
+    for (int number = firstNumber; number < firstNumber + count; number++) {
+      ProducerOptions options = ProducerOptions.of("events", "" + number).withoutCreditTimeout();
+      Producer producer =
+          cluster.waitFor(
+              client.openProducer(
+                  isAutomatic
+                      ? options.withAutoSeal(
+                          ProducerOptions.AutoSeal.WALL_CLOCK, Duration.ofSeconds(5))
+                      : options));
+      if (!isAutomatic) {
+        process
+            .getLoop()
+            .scheduleRepeating(
+                Duration.ofMillis(100),
+                () -> producer.seal(process.getLoop().getWallClockMillis()));
+      }
+      producers.add(producer);
+    }
+    return producers;
+  }
+
+  private void waitUntilStalled() {
+    for (long previousCount = -1; savedCount > previousCount; cluster.runFor(STALL)) {
+      previousCount = savedCount;
+    }
+  }
+
+  private void restartSomeNodes() {
+    for (int count = random.nextInt(3); count > 0; count--) {
+      simulation.getNode(random.nextInt(simulation.getNodes().size())).restart();
+      cluster.runFor(Duration.ofSeconds(random.nextInt(5, 10)));
+    }
+  }
+
+  private void verifyTotals() {
+    senders.forEach(
+        sender -> sender.results.add(sender.results.getFirst().thenCompose(_ -> sender.producer.sealAll())));
+    senders.forEach(Sender::finish);
+    assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
+  }
+
+  private Batch createBatch(long timeMillis, long keyCount) {
+    return Batch.of(
+        BATCH_ROW_COUNT,
+        Column.of(
+            FieldType.TIMESTAMP,
+            LongStream.generate(() -> timeMillis).limit(BATCH_ROW_COUNT).toArray()),
+        Column.of(
+            FieldType.INT64,
+            random.longs(BATCH_ROW_COUNT, 0, keyCount).map(key -> key * 1_000_003).toArray()),
+        createRandomColumn(),
+        createRandomColumn(),
+        createRandomColumn());
+  }
+
+  private Column createRandomColumn() {
+    return Column.of(FieldType.INT64, random.longs(BATCH_ROW_COUNT).toArray());
+  }
+}

@@ -1,0 +1,33 @@
+package io.sealflow.protocol.env;
+
+/**
+ * What one node, or all nodes of a file system, need of its free space. Only a checkpoint lets
+ * input be truncated, so other writers leave that space.
+ *
+ * @param nodeCount the nodes with a journal, each of which may use the same free bytes at once
+ * @param checkpointBytes for a checkpoint of all that the shard replicas have in memory
+ * @param maxStateFileBytes the largest state file of an existing checkpoint
+ * @param growthBytes for the state that a backlog may add: what fits the workers' memory, and
+ *     half of {@code shardBytes}
+ * @param shardBytes what the shard replicas' files take already
+ */
+public record DiskClaim(
+    int nodeCount,
+    long checkpointBytes,
+    long maxStateFileBytes,
+    long growthBytes,
+    long shardBytes) {
+  public static final DiskClaim NONE = new DiskClaim(0, 0, 0, 0, 0);
+
+  /** The claim of a node that runs no shard replica. */
+  public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 0, 0, 0, 0);
+
+  public DiskClaim addClaim(DiskClaim other) {
+    return new DiskClaim(
+        nodeCount + other.nodeCount,
+        checkpointBytes + other.checkpointBytes,
+        Math.max(maxStateFileBytes, other.maxStateFileBytes),
+        growthBytes + other.growthBytes,
+        shardBytes + other.shardBytes);
+  }
+}
