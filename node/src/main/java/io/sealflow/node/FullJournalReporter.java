@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.storage.journal.FileJournal;
+import io.sealflow.worker.WorkerRole;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -51,7 +52,7 @@ final class FullJournalReporter {
       DiskClaim claim = disk.getClaims().getTotalClaim();
       DiskUsage usage =
           journal.isLimitedByDisk()
-              ? new DiskUsage(disk.getFreeBytes(), claim.shardBytes(), claim.checkpointBytes())
+              ? new DiskUsage(disk.getFreeBytes(), Math.max(claim.shardBytes(), WorkerRole.measureShardBytes(disk)), claim.checkpointBytes())
               : null;
       boolean isLeadLimited = journal.isLeadLimited() && journal.hasSpaceForLaggingLogs();
       controllers.call(

@@ -123,6 +123,13 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     node.loop().scheduleRepeating(TICK, this::onTick);
   }
 
+  /** Returns the size of the files of all shards on {@code disk}, which is a node's. */
+  public static long measureShardBytes(Disk disk) {
+    return disk.listNames().contains(SHARDS_DIRECTORY)
+        ? disk.openDirectory(SHARDS_DIRECTORY).measureUsedBytes()
+        : 0;
+  }
+
   /** Returns the dependencies of the shards on the disk of {@code node}. */
   public static List<LogDependency> readDependencies(NodeContext node) {
     return LogDependencies.readDependencies(node, node.disk().openDirectory(SHARDS_DIRECTORY));

@@ -117,6 +117,9 @@ public final class Checkpointer {
    */
   private boolean isInheritedStateDue;
 
+  /** Whether only the installed checkpoint keeps some files, such as the inputs of a compaction. */
+  private boolean hasObsoleteFiles;
+
   private boolean isRequested;
   private boolean isSuspended;
   private long startedCount;
@@ -210,7 +213,7 @@ public final class Checkpointer {
         pendingNames.isEmpty()
             && !isSuspended
             && (isScheduled || (isRequested && getRequestDelayNanos() == 0))
-            && hasChanged();
+            && (hasChanged() || (isDiskShort && hasObsoleteFiles));
 
     target.getCheckpointPermit().onTick(isDue);
     isRequested = false;
@@ -234,10 +237,7 @@ public final class Checkpointer {
 
     if (snapshot == null && (isDue || ticksSinceCleanup >= CLEANUP_TICKS)) {
       ticksSinceCleanup = 0;
-      store.deleteUnusedFiles(
-          Stream.of(pendingNames, target.getSpillFiles(), server.getLeasedFileNames())
-              .flatMap(List::stream)
-              .toList());
+      deleteUnusedFiles();
     }
     if (isDue && settlement == null) {
       target.getCheckpointPermit().acquire();
@@ -270,6 +270,19 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  private void deleteUnusedFiles() {
+    List<String> spillNames = target.getSpillFiles();
+    store.deleteUnusedFiles(
+        Stream.of(pendingNames, spillNames, server.getLeasedFileNames())
+            .flatMap(List::stream)
+            .toList());
+    Manifest manifest = store.getManifest();
+    hasObsoleteFiles =
+        manifest != null
+            && !Set.copyOf(spillNames)
+                .containsAll(manifest.getFileNames().subList(1, manifest.files().size()));
   }
 
   private boolean requiresPause() {
@@ -351,6 +364,7 @@ public final class Checkpointer {
             pendingNames = List.of();
             installedNumber = startedCount;
             space.recordCheckpoint(pendingFileBytes, pendingHeapBytes);
+            hasObsoleteFiles = false;
             ticksSinceCleanup = CLEANUP_TICKS;
             context.listener().onReady();
           });

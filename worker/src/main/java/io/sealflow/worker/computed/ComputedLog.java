@@ -237,9 +237,25 @@ final class ComputedLog implements OutputLog {
   }
 
   Vote createVote() {
+    return createVote(isStopped ? end : (isComplete ? durableEnd : start));
+  }
+
+  /**
+   * Returns a vote for the end of a peer that is behind, or null. That peer cannot compare a later
+   * vote, so while it pauses it would never commit its entries, and never install its checkpoint.
+   */
+  @Nullable Vote pollVoteForPeerEnd(int nodeId) {
+    PeerVotes votes = votesByPeer.get(nodeId);
+    OutputPosition peerEnd = votes == null ? null : votes.pollUncommittedEnd();
+    return peerEnd != null && !isStopped && isComplete && peerEnd.offset() < durableEnd.offset()
+        ? createVote(peerEnd)
+        : null;
+  }
+
+  private Vote createVote(OutputPosition position) {
     return new Vote(
         log,
-        isStopped ? end : (isComplete ? durableEnd : start),
+        position,
         committedOffset,
         journal.getEndOffset(log),
         isStopped,

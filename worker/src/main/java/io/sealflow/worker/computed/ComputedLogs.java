@@ -187,7 +187,12 @@ public final class ComputedLogs implements CommittedLogs {
     for (ComputedLog log : votingLogs) {
       Vote vote = log.createVote();
       for (int nodeId : log.getPeerNodes()) {
-        votesByPeer.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(vote);
+        List<Vote> votes = votesByPeer.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+        Vote earlierVote = log.pollVoteForPeerEnd(nodeId);
+        if (earlierVote != null) {
+          votes.add(earlierVote);
+        }
+        votes.add(vote);
       }
     }
     votesByPeer.forEach(

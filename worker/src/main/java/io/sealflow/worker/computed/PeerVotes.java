@@ -1,6 +1,7 @@
 package io.sealflow.worker.computed;
 
 import io.sealflow.worker.computed.ComputedLogMessages.Vote;
+import io.sealflow.worker.shard.OutputPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -15,6 +16,7 @@ final class PeerVotes {
 
   private long matchedOffset;
   private long mismatchOffset;
+  private @Nullable OutputPosition uncommittedEnd;
   private OptionalLong minStoredOffset = OptionalLong.empty();
   private long minJournalEndOffset = Long.MAX_VALUE;
   private VoteHistory history = VoteHistory.UNVERIFIED;
@@ -67,6 +69,13 @@ final class PeerVotes {
     return mismatchOffset;
   }
 
+  /** Returns, once, the end of the last matching vote if the peer had not committed it. */
+  @Nullable OutputPosition pollUncommittedEnd() {
+    OutputPosition position = uncommittedEnd;
+    uncommittedEnd = null;
+    return position;
+  }
+
   void deferVote(Vote vote) {
     if (deferredVotes.size() < MAX_DEFERRED_COUNT) {
       deferredVotes.put(vote.end().offset(), vote);
@@ -80,6 +89,7 @@ final class PeerVotes {
   void recordMatch(Vote vote) {
     if (!vote.isStopped()) {
       matchedOffset = Math.max(matchedOffset, vote.end().offset());
+      uncommittedEnd = vote.committedOffset() < vote.end().offset() ? vote.end() : null;
     }
     if (vote.end().offset() >= mismatchOffset) {
       mismatchOffset = 0;
