@@ -145,7 +145,13 @@ final class FileDisk implements Disk {
 
   /** Opens an existing directory that belongs to no node, and that no earlier release reads. */
   FileDisk(Path directory, Executor loop, Executor syncThreads, Consumer<Throwable> onFailure) {
-    this(directory, loop, syncThreads, onFailure, SoftwareRelease.CURRENT::maxLevel, DiskClaims.UNSHARED);
+    this(
+        directory,
+        loop,
+        syncThreads,
+        onFailure,
+        SoftwareRelease.CURRENT::maxLevel,
+        DiskClaims.UNSHARED);
   }
 
   /**

@@ -52,11 +52,17 @@ final class FullJournalReporter {
       DiskClaim claim = disk.getClaims().getTotalClaim();
       DiskUsage usage =
           journal.isLimitedByDisk()
-              ? new DiskUsage(disk.getFreeBytes(), Math.max(claim.shardBytes(), WorkerRole.measureShardBytes(disk)), claim.checkpointBytes())
+              ? new DiskUsage(
+                  disk.getFreeBytes(),
+                  Math.max(claim.shardBytes(), WorkerRole.measureShardBytes(disk)),
+                  claim.checkpointBytes())
               : null;
       boolean isLeadLimited = journal.isLeadLimited() && journal.hasSpaceForLaggingLogs();
       controllers.call(
-          new ReportFullJournal(nodeId, groups, usage, journal.isIndexFull(), isLeadLimited), CHECK_PERIOD, this::logAlarms, _ -> {});
+          new ReportFullJournal(nodeId, groups, usage, journal.isIndexFull(), isLeadLimited),
+          CHECK_PERIOD,
+          this::logAlarms,
+          _ -> {});
     }
   }
 

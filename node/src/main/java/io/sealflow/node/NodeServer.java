@@ -41,6 +41,7 @@ import io.sealflow.worker.WorkerSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -183,10 +185,7 @@ public final class NodeServer {
     if (node.roles().contains(NodeRole.INGEST)) {
       backgroundThreads.execute(FailoverWarmUp::linkMessageCode);
     }
-    Disk disk =
-        new FileDisk(
-            directory.getPath(), loop, backgroundThreads, NodeServer::haltProcess, level::get,
- new DiskClaimFiles(directory.getPath(), System::nanoTime));
+    Disk disk = openDisk(backgroundThreads, level);
     long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     NodeContext context = new NodeContext(node, incarnation, loop, network, disk, metrics);
     JournalSettings journalSettings =
@@ -215,7 +214,6 @@ public final class NodeServer {
                 ? new CurrentRulesPlanner(backgroundThreads)
                 : UpgradePlanner.NONE,
             openArchive());
-    new StartReserve(directory.getPath()).startRestoring(loop, backgroundThreads);
     metrics.addCollector(samples -> collectMetrics(samples, disk));
     startHttpServer(credential, guard);
 
@@ -244,6 +242,18 @@ public final class NodeServer {
             level);
     network.setMismatchListener(reason -> haltProcess(new ClusterException(reason)));
     return network;
+  }
+
+  private Disk openDisk(Executor backgroundThreads, FeatureLevel level) throws IOException {
+    Path path = directory.getPath();
+    new StartReserve(path).startRestoring(loop, backgroundThreads);
+    return new FileDisk(
+        path,
+        loop,
+        backgroundThreads,
+        NodeServer::haltProcess,
+        level::get,
+        new DiskClaimFiles(path, System::nanoTime));
   }
 
   private @Nullable ArchiveConfiguration openArchive() {

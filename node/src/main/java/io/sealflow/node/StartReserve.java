@@ -53,8 +53,7 @@ final class StartReserve {
   }
 
   synchronized void restoreIfMissing() {
-    if (file.toFile().length() >= FILE_BYTES
-        || freeBytes.getAsLong() < 2 * MIN_FREE_BYTES) {
+    if (file.toFile().length() >= FILE_BYTES || freeBytes.getAsLong() < 2 * MIN_FREE_BYTES) {
       return;
     }
     // A compressing file system would store no zeros.

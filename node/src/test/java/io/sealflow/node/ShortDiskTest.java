@@ -308,7 +308,9 @@ class ShortDiskTest {
 
   private void verifyTotals() {
     senders.forEach(
-        sender -> sender.results.add(sender.results.getFirst().thenCompose(_ -> sender.producer.sealAll())));
+        sender ->
+            sender.results.add(
+                sender.results.getFirst().thenCompose(_ -> sender.producer.sealAll())));
     senders.forEach(Sender::finish);
     assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
   }

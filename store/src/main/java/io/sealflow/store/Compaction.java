@@ -60,7 +60,8 @@ final class Compaction {
               ? 0
               : directory.getDisk().getFreeBytes() - fileBytes;
       merge =
-          new FileMerge(directory, inputs, hashOffset, expiredTime, includesOldestRun, minFreeBytes);
+          new FileMerge(
+              directory, inputs, hashOffset, expiredTime, includesOldestRun, minFreeBytes);
     }
     return merge != null;
   }

@@ -488,6 +488,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             store,
             transfer.getServer(),
             resources.dependencies(),
+            resources.diskSpace(),
             replica,
             program.fingerprint(),
             resources.settings().checkpointInterval());

@@ -10,7 +10,6 @@ import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
-import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
@@ -53,11 +52,6 @@ import org.jspecify.annotations.Nullable;
 /** One run of a shard replica, from a checkpoint on: its input driver, engine and output logs. */
 final class ShardReplica
     implements ReshardingParticipant.Target, OutputComparison.Replica, ReplicaRun {
-  // When the disk has no space for spill files, buffered rows may exceed the memory budget by these
-  // factors, so that the replica can still reach and apply the step that releases them.
-  private static final double INPUT_MEMORY_FACTOR = 1.5;
-  private static final double STEP_MEMORY_FACTOR = 2;
-
   /** Lets the hashes of all outputs' unmatched rows take about a quarter of the memory budget. */
   private static final int BUDGET_BYTES_PER_UNMATCHED_ROW = 128;
 
@@ -68,10 +62,10 @@ final class ShardReplica
   private final WorkerMemory.Buffers buffers;
   private final Disk directory;
   private final WorkerDiskSpace diskSpace;
-  private final BooleanSupplier hasSpillSpace;
   private final boolean holdsOutput;
   private final ArrivalLogs arrivalLogs;
   private final StageEngine engine;
+  private final SpillSpaceCheck spillSpace;
   private final StepRunner steps;
   private final InputDriver driver;
   private final List<OutputLog> outputs = new ArrayList<>();
@@ -113,7 +107,6 @@ final class ShardReplica
             ArrivalLogs.getMinUnmatchedRowLimit(maxPendingRows));
     this.directory = directory;
     diskSpace = resources.diskSpace();
-    hasSpillSpace = resources.hasSpillSpace();
     holdsOutput =
         context.getStage().mode().hasWrittenOutputs()
             && !ShardProgram.findCustomComponents(context, pipeline).isEmpty();
@@ -123,8 +116,10 @@ final class ShardReplica
             context,
             pipeline,
             resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
+    spillSpace = new SpillSpaceCheck(memoryBudget, directory, engine);
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
-    driver = resources.createDriver(context, engine, steps, start, directory, this::getEmittedRowCount);
+    driver =
+        resources.createDriver(context, engine, steps, start, directory, this::getEmittedRowCount);
     for (LogId log : context.getOutputLogs()) {
       OutputPosition position = outputPositions.get(outputs.size());
       OutputLog replaced = replacedLogs.openLog(outputs.size(), position, directory);
@@ -151,7 +146,8 @@ final class ShardReplica
 
   private UnmatchedLogRows createUnmatchedRows(LogId log) {
     unmatchedLogRows.add(
-        new UnmatchedLogRows(directory, log.group().index(), unmatchedRowLimit, hasSpillSpace));
+        new UnmatchedLogRows(
+            directory, log.group().index(), unmatchedRowLimit, diskSpace::hasSpillSpace));
     return unmatchedLogRows.getLast();
   }
 
@@ -164,7 +160,7 @@ final class ShardReplica
             steps.getAppliedStep(),
             end.offset(),
             createUnmatchedRows(log),
-            new SpilledOutput(directory, log, hasSpillSpace))
+            new SpilledOutput(directory, log, diskSpace::hasSpillSpace))
         : new DiscardingLog(position);
   }
 
@@ -176,7 +172,7 @@ final class ShardReplica
         difference,
         driver,
         this::getStartedFrontier,
-        new SpilledOutput(directory, log, hasSpillSpace),
+        new SpilledOutput(directory, log, diskSpace::hasSpillSpace),
         holdsOutput,
         maxPendingRows);
   }
@@ -198,7 +194,7 @@ final class ShardReplica
     if (isAtInputLimit() || matchesAnyOutput(OutputLog::hasQueuedEntries)) {
       return false;
     }
-    boolean hasCredit = !(isAtBoundary && awaitsCheckpoint);
+    boolean hasCredit = true;
     boolean isCycleFull = false;
     for (OutputLog output : outputs) {
       hasCredit &= isAtBoundary ? output.hasCredit() : hasReserve(output);
@@ -209,21 +205,25 @@ final class ShardReplica
     if (target != null) {
       return outputs.stream().allMatch(OutputLog::canExceedCredit) && processInputTo(target);
     }
-    boolean mayRead = hasCredit && !(isAtBoundary && comparison.isRequesting());
+    boolean mayRead = hasCredit && !(isAtBoundary && defersNextInput());
     return (mayRead && processInput(inputLimit))
         || ((!mayRead || isCycleFull) && processRequiredInput());
   }
 
+  private boolean defersNextInput() {
+    return awaitsCheckpoint || comparison.isRequesting();
+  }
+
   /** Held output gets no credit before its chunk or step ends, so the rest of it spills. */
   private boolean hasReserve(OutputLog output) {
-    return output.hasReserve() || (holdsOutput && hasSpillSpace.getAsBoolean());
+    return output.hasReserve() || (holdsOutput && diskSpace.hasSpillSpace());
   }
 
   void onTick() {
     comparison.onTick();
     cycleCredits.onTick();
     // A suspended replica, or one without credit, runs no quantum that would clear the flag.
-    isOutOfSpillSpace = isOutOfSpillSpace && lacksSpillSpace();
+    isOutOfSpillSpace = isOutOfSpillSpace && spillSpace.lacksSpillSpace(steps.isRunning());
   }
 
   @Override
@@ -276,20 +276,6 @@ final class ShardReplica
         : new Frontier(required.feeds(), required.cutOffset(), inputLimit.step());
   }
 
-  private boolean lacksSpillSpace() {
-    return steps.isRunning()
-        ? memoryBudget.isExhausted(directory, STEP_MEMORY_FACTOR)
-            || memoryBudget.awaitsEvictionSpaceInStep(directory, this::getStateMemoryBytes)
-        : memoryBudget.isExhausted(directory, INPUT_MEMORY_FACTOR)
-            || memoryBudget.awaitsEvictionSpace(directory);
-  }
-
-  private long getStateMemoryBytes() {
-    return engine.getStateStatistics().values().stream()
-        .mapToLong(StateStatistics::memoryBytes)
-        .sum();
-  }
-
   /** A peer waits for {@code target}. An input limit, in contrast, keeps the writer's order. */
   private boolean processInputTo(Frontier target) {
     driver.requestInput(target);
@@ -297,7 +283,7 @@ final class ShardReplica
   }
 
   private boolean processInput(@Nullable Frontier limit) {
-    isOutOfSpillSpace = lacksSpillSpace();
+    isOutOfSpillSpace = spillSpace.lacksSpillSpace(steps.isRunning());
     if (isOutOfSpillSpace) {
       return !steps.isRunning() && driver.beginReadyStep(limit);
     }
@@ -474,11 +460,6 @@ final class ShardReplica
   @Override
   public CheckpointPermits.Permit getCheckpointPermit() {
     return buffers.checkpoint();
-  }
-
-  @Override
-  public long getMaxGrowthBytes() {
-    return diskSpace.getMaxGrowthBytes();
   }
 
   @Override

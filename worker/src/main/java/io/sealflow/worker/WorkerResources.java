@@ -92,7 +92,8 @@ record WorkerResources(
       case ORDER ->
           new CutDriver(shard, engine, steps, start, windowBytes, settings.orderBufferBytes());
       case INHERITED_ORDER -> new InheritedOrderDriver(shard, engine, steps, start, windowBytes);
-      case TABLE -> ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace());
+      case TABLE ->
+          ((TableReplica) engine).createDriver(steps, start, windowBytes, hasSpillSpace());
     };
   }
 }

@@ -218,7 +218,8 @@ public final class StateCache implements AutoCloseable {
     long byteCount =
         Math.min(MAX_EVICTED_BYTES, Math.max(excessBytes, urgentBytes) + headroomBytes);
     // On a short disk, it evicts in parts. Other engines may be granted the same space at once.
-    while (byteCount > 2 * getBatchBytes() && !hasDiskSpace(CONCURRENT_EVICTION_COUNT * byteCount)) {
+    while (byteCount > 2 * getBatchBytes()
+        && !hasDiskSpace(CONCURRENT_EVICTION_COUNT * byteCount)) {
       byteCount /= 2;
     }
     boolean hasSpace =

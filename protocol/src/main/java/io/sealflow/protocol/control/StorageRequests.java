@@ -41,8 +41,10 @@ public final class StorageRequests implements MessageCatalog {
    * @param shardBytes the state, checkpoints and copies of checkpoints of the shards on it
    * @param claimedBytes the free space that is kept for their next checkpoints
    */
-  public record DiskUsage(long freeBytes, long shardBytes,
- @SinceRevision(value = 5, isOptional = true) long claimedBytes) {}
+  public record DiskUsage(
+      long freeBytes,
+      long shardBytes,
+      @SinceRevision(value = 5, isOptional = true) long claimedBytes) {}
 
   /** Returns the alarms of all nodes. */
   @MessageType(id = 263, senders = Principal.Role.PRODUCER)

@@ -25,7 +25,9 @@ public interface MemoryBudget {
     /** Releases the bytes that hold no rows. */
     void releaseSpareMemory();
 
-    /** Moves up to about {@code maxBytes} of rows to disk, and releases them with {@link #addUsage}. */
+    /**
+     * Moves up to about {@code maxBytes} of rows to disk, and releases them with {@link #addUsage}.
+     */
     void spill(long maxBytes);
   }
 

@@ -7,8 +7,8 @@ package io.sealflow.protocol.env;
  * @param nodeCount the nodes with a journal, each of which may use the same free bytes at once
  * @param checkpointBytes for a checkpoint of all that the shard replicas have in memory
  * @param maxStateFileBytes the largest state file of an existing checkpoint
- * @param growthBytes for the state that a backlog may add: what fits the workers' memory, and
- *     half of {@code shardBytes}
+ * @param growthBytes for the state that a backlog may add: what fits the workers' memory, and half
+ *     of {@code shardBytes}
  * @param shardBytes what the shard replicas' files take already
  */
 public record DiskClaim(

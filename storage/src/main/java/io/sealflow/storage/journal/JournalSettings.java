@@ -14,7 +14,12 @@ import java.time.Duration;
  * @param maxRecordCount the number of records in the index above which writers get no credit
  */
 public record JournalSettings(
-    int fileBytes, int cacheBytes, long budgetBytes, long reserveBytes, Duration minSyncInterval, long maxRecordCount) {
+    int fileBytes,
+    int cacheBytes,
+    long budgetBytes,
+    long reserveBytes,
+    Duration minSyncInterval,
+    long maxRecordCount) {
   /** The index takes about 40 bytes of heap for each record. */
   private static final long MAX_PROCESS_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 400;
 
@@ -27,14 +32,29 @@ public record JournalSettings(
 
   /** Creates the settings of a process's only journal. */
   public JournalSettings(
-      int fileBytes, int cacheBytes, long budgetBytes, long reserveBytes, Duration minSyncInterval) {
-    this(fileBytes, cacheBytes, budgetBytes, reserveBytes, minSyncInterval, MAX_PROCESS_RECORD_COUNT);
+      int fileBytes,
+      int cacheBytes,
+      long budgetBytes,
+      long reserveBytes,
+      Duration minSyncInterval) {
+    this(
+        fileBytes,
+        cacheBytes,
+        budgetBytes,
+        reserveBytes,
+        minSyncInterval,
+        MAX_PROCESS_RECORD_COUNT);
   }
 
   /** Returns the settings of one of {@code nodeCount} nodes in a process. */
   public JournalSettings shareMemory(int nodeCount) {
     return new JournalSettings(
-        fileBytes, cacheBytes, budgetBytes, reserveBytes, minSyncInterval, maxRecordCount / nodeCount);
+        fileBytes,
+        cacheBytes,
+        budgetBytes,
+        reserveBytes,
+        minSyncInterval,
+        maxRecordCount / nodeCount);
   }
 
   /**
@@ -47,7 +67,8 @@ public record JournalSettings(
         cacheBytes,
         budgetBytes,
         Math.clamp(diskBytes / 4, 4L * fileBytes, reserveBytes),
-        minSyncInterval, maxRecordCount);
+        minSyncInterval,
+        maxRecordCount);
   }
 
   public JournalSettings withBudgetBytes(long newBudgetBytes) {

@@ -150,9 +150,7 @@ final class JournalSpace implements CreditPolicy.Growth {
         claims.getTotalClaim(),
         logs);
     shareRecordCount =
-        Math.max(
-            MIN_SHARE_RECORD_COUNT,
-            maxRecordCount / RECORD_SHARE_DIVISOR / (logs.size() + 1));
+        Math.max(MIN_SHARE_RECORD_COUNT, maxRecordCount / RECORD_SHARE_DIVISOR / (logs.size() + 1));
     leadBytes = 0;
     if (creditPolicy.getSourceEntryBytes() > creditPolicy.getHeadroomBytes()) {
       for (LogIndex index : logs) {

@@ -127,7 +127,8 @@ public final class NodeBudget implements MemoryBudget {
     while (isExceeded() && !buffers.isEmpty()) {
       Spillable largest =
           Collections.max(buffers, Comparator.comparingLong(Spillable::getMemoryBytes));
-      long spillBytes = Math.min(largest.getMemoryBytes(), Math.min(MAX_SPILL_BYTES, diskLimitBytes));
+      long spillBytes =
+          Math.min(largest.getMemoryBytes(), Math.min(MAX_SPILL_BYTES, diskLimitBytes));
       if (spillBytes == 0 || spillBytes > spillSpaceBytes.getAsLong()) {
         return;
       }

@@ -8,7 +8,9 @@ import java.time.Duration;
  * and lets a truncation free space for the next.
  */
 final class CheckpointSpace {
-  /** A replica may always grow by one part in this many of its state file, which bounds the cost. */
+  /**
+   * A replica may always grow by one part in this many of its state file, which bounds the cost.
+   */
   private static final int MIN_GROWTH_DIVISOR = 8;
 
   /** After this wait for a checkpoint, further input may still bring the step that frees state. */

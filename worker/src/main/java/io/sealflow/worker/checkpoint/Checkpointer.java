@@ -7,6 +7,7 @@ import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
+import io.sealflow.worker.shard.WorkerDiskSpace;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
@@ -55,9 +56,6 @@ public final class Checkpointer {
     /** Returns a permit that is released with the replica. */
     CheckpointPermits.Permit getCheckpointPermit();
 
-    /** Returns how much the state may grow between two checkpoints, so that they fit the disk. */
-    long getMaxGrowthBytes();
-
     /** While {@code isAwaiting}, the replica starts only the input that a peer needs of it. */
     void setAwaitingCheckpoint(boolean isAwaiting);
   }
@@ -79,6 +77,7 @@ public final class Checkpointer {
   private final CheckpointStore store;
   private final CheckpointServer server;
   private final LogDependencies dependencies;
+  private final WorkerDiskSpace diskSpace;
   private final Target target;
   private final String fingerprint;
   private final CheckpointSchedule schedule;
@@ -131,6 +130,7 @@ public final class Checkpointer {
       CheckpointStore store,
       CheckpointServer server,
       LogDependencies dependencies,
+      WorkerDiskSpace diskSpace,
       Target target,
       String fingerprint,
       Duration interval) {
@@ -138,6 +138,7 @@ public final class Checkpointer {
     this.dependencies = dependencies;
     this.context = context;
     this.store = store;
+    this.diskSpace = diskSpace;
     this.target = target;
     this.fingerprint = fingerprint;
     schedule = new CheckpointSchedule(context.node().loop(), interval);
@@ -289,7 +290,7 @@ public final class Checkpointer {
     return !isSuspended
         && space.requiresPause(
             target.getEngine().getDirtyBytes(),
-            target.getMaxGrowthBytes(),
+            diskSpace.getMaxGrowthBytes(),
             snapshot != null && !hasReportedFullDisk,
             context.node().loop().getMonotonicNanos())
         && (!pendingNames.isEmpty() || hasChanged());

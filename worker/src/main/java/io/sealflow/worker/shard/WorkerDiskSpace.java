@@ -11,7 +11,9 @@ import java.util.function.Supplier;
  * what its replicas may add to the disk and to their memory. See docs/internals/disk.md.
  */
 public final class WorkerDiskSpace {
-  /** Claims are rounded down to one part in this many of the reserve, so that they seldom change. */
+  /**
+   * Claims are rounded down to one part in this many of the reserve, so that they seldom change.
+   */
   private static final int CLAIM_UNIT_DIVISOR = 64;
 
   /** Between two ticks, the memory may change by one part in this many of the reserve. */
@@ -72,7 +74,9 @@ public final class WorkerDiskSpace {
     spareBytes = unclaimedBytes - reserveBytes / 2 - total.shardBytes() - rowBytes;
     // A row in memory is in two checkpoints at a time, but a spilled one is on the disk once.
     budget.setDiskLimitBytes(
-        Math.max(Math.max(1, reserveBytes / 4), (unclaimedBytes + rowBytes) / (2L * Math.max(2, nodeCount))));
+        Math.max(
+            Math.max(1, reserveBytes / 4),
+            (unclaimedBytes + rowBytes) / (2L * Math.max(2, nodeCount))));
   }
 
   /** Calls {@link #updateClaim} if the memory in use has changed much since its last call. */
