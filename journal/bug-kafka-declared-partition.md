@@ -38,6 +38,8 @@ suffer, and a default must not lose data. `UnstartedImports` now exempts a decla
 
 **Cost.** With the servers `[east-0, west-0]`, one that has never connected holds the windows. The stall alarm names it, and a group's own `session_timeout` overrides the rule.
 
+An independent test of that rule found that a server `us-west-2` now held the windows. The number 0 of the prefix must therefore be declared too.
+
 **Wrong guess: every such name can wait.** A source that declares nothing has the producer `0`, and its users open other names. That lone `0` expires as before. So a single partition beside other producers must be declared together with them, or have a prefix.
 
 **Test.** `UnopenedMemberTest.staysWhileOnlyProducersOfOtherPrefixesHaveOpened`.

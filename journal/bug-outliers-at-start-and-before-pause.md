@@ -23,7 +23,7 @@ Removing the shortcut altogether delayed the first seal of a sparse live feed by
 A first version allowed eight gaps for the whole vote. The last 39 events of an hourly feed then never counted.
 A second measured the gaps only after the first confirmed time, so it knew none in a backlog of one batch. The older case `kafka-declared-partition-expires` showed that.
 
-**Cost.** A dense feed that ends with a single far event closes its last windows only when the pause is as long as that jump, or at the end of its input. A new session does not know the gaps of the earlier one, so its first jump needs a successor.
+**Cost.** A dense feed that ends with a single far event closes its last windows only when the pause is as long as that jump, or at the end of its input. An independent test showed that for ten correct records after a night's gap, which wait 16 hours or for further records. It is kept, because `sealflow seal` ends such a wait and nothing undoes a loss. A new session does not know the gaps of the earlier one, so its first jump needs a successor.
 
 **What remains.** 64 outliers before a pause, 2,048 without one, or a pause as long as the jump count as progress. So do outliers that are the very first events of a slow feed. Some such limit must exist.
 

@@ -10,6 +10,7 @@ import io.sealflow.protocol.metadata.ProducerRecord.State;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import io.sealflow.protocol.topology.ProducerGroup;
 
 class UnopenedMemberTest {
   private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
@@ -56,6 +57,20 @@ class UnopenedMemberTest {
     cluster.openProducer("0");
     cluster.runForSeconds(60);
     assertThat(getStates()).startsWith(State.MEMBER, State.EXPIRED);
+  }
+
+  @Test
+  void staysOnlyIfItsPrefixIsNumberedFromZero() {
+    List<String> names = List.of("us-west-2", "east-0", "east-1", "topic70", "topic71", "a", "b");
+    cluster.deployGroups(
+        List.of(new ProducerGroup("all", names, ProducerGroup.INHERITED, ProducerGroup.INHERITED)));
+    List.of("a", "b", "c", "d", "e", "f").forEach(cluster::openProducer);
+    cluster.runForSeconds(60);
+
+    assertThat(cluster.getMetadata().getProducers(0))
+        .filteredOn(producer -> !producer.isMember())
+        .map(ProducerRecord::name)
+        .containsExactly("us-west-2");
   }
 
   private void openAndReserve(String name) {

@@ -8,13 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Finds the declared members that may be Kafka partitions whose import has yet to start. They do
  * not expire, because their backlog would be late.
  *
- * <p>An import names its partitions by a prefix and a number, and owns all names of that prefix. So
- * a name is no partition if it ends with no number, or if only other producers use its prefix.
+ * <p>An import names its partitions by a prefix and the numbers from 0, and owns all names of that prefix. So a name is no partition if it ends with no number, if the number 0 of its prefix is not declared, or if only other producers use its prefix.
  */
 final class UnstartedImports {
   private static final Pattern PARTITION_NUMBER = Pattern.compile("[0-9]+$");
@@ -36,7 +36,7 @@ final class UnstartedImports {
       if (group != null
           && group.sessionTimeoutMillis() == ProducerGroup.INHERITED
           && !hasOpened(metadata, member.record)
-          && PARTITION_NUMBER.matcher(member.record.name()).find()) {
+          && hasFirstPartition(groups, member.record.name())) {
         names.add(member.record.name());
       }
     }
@@ -45,6 +45,12 @@ final class UnstartedImports {
       names.removeIf(name -> prefixes.contains(getPrefix(name)));
     }
     return names;
+  }
+
+  /** A prefix may itself end with digits. */
+  private static boolean hasFirstPartition(ProducerGroups groups, String name) {
+    return IntStream.range(getPrefix(name).length(), name.length())
+        .anyMatch(length -> groups.isDeclared(name.substring(0, length) + "0"));
   }
 
   /** Returns the prefixes under which a producer has opened, but no import. */
