@@ -7,10 +7,10 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
+import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.simulator.SimulatedClient;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import io.sealflow.protocol.topology.ProducerGroup;
 
 class UnopenedMemberTest {
   private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);

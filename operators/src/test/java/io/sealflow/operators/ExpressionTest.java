@@ -108,6 +108,13 @@ class ExpressionTest {
           length(split_part(name, '2', 2)) ; 0, 0, null
           split_part(name, '', 1) ; añb😀, 12, null
           regexp_like(name, '^[0-9]{2}$') ; false, true, null
+          regexp_like('visa', '^(V[0-9]+|[Vv]isa)$') ; true, true, true
+          regexp_replace('v12 V12', '[Vv]isa|V[0-9]+', '-') ; v12 -, v12 -, v12 -
+          regexp_like(name, '^(\\s*\\w*\\s*,?){1000}$') ; false, true, null
+          regexp_extract(name, '^((a?){100}){100}(.)', 3) ; ñ, 1, null
+          CAST(key * 499.995 AS decimal(5, 2)) ; 999.99, 0.00, null
+          CAST(key * -499.998 AS decimal(5, 2)) ; OVERFLOW, 0.00, null
+          CAST('100' AS decimal(2, 0)) ; OVERFLOW, OVERFLOW, OVERFLOW
           regexp_extract(name, '(x)?(.)$', 2) ; 😀, 2, null
           regexp_replace('a1b22', '([0-9])+', '<\\1$\\$2\\\\>') ; a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>
           regexp_replace('😀a', 'x*', '-') ; -😀-a-, -😀-a-, -😀-a-
@@ -152,6 +159,8 @@ class ExpressionTest {
           regexp_like(name, 'a(?=b)') ; no backreferences or lookaround
           regexp_like(name, '((a{1000}){1000}){1000}') ; nested counts
           regexp_replace(name, '(a)', '\\2') ; write a group as \\0 to \\1
+          regexp_like(name, '(?i)casino|[\\x{80}-\\x{FFFF}]') ; cannot ignore the case of U+1C80
+          regexp_like(name, '(a(?i:b|[^Ā-→]))') ; cannot ignore the case of U+1C80
           regexp_replace(name, '(a)', '$1') ; write a group as \\0 to \\1
           regexp_extract(name, '(a)', 2) ; an integer literal from 0 to 1
           date_part('hours', time) ; but is 'hours'

@@ -14,7 +14,9 @@ import java.util.stream.IntStream;
  * Finds the declared members that may be Kafka partitions whose import has yet to start. They do
  * not expire, because their backlog would be late.
  *
- * <p>An import names its partitions by a prefix and the numbers from 0, and owns all names of that prefix. So a name is no partition if it ends with no number, if the number 0 of its prefix is not declared, or if only other producers use its prefix.
+ * <p>An import names its partitions by a prefix and the numbers from 0, and owns all names of that
+ * prefix. So a name is no partition if it ends with no number, if the number 0 of its prefix is not
+ * declared, or if only other producers use its prefix.
  */
 final class UnstartedImports {
   private static final Pattern PARTITION_NUMBER = Pattern.compile("[0-9]+$");

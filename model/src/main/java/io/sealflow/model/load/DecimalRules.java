@@ -8,6 +8,7 @@ import io.sealflow.model.expression.Expression.Arithmetic;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.Literal;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.protocol.batch.Decimals;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,7 +26,7 @@ final class DecimalRules {
     return TYPE_NAME.matcher(text).matches();
   }
 
-  /** Parses SQL's {@code decimal(precision, scale)}. A lesser precision than 18 limits nothing. */
+  /** Parses SQL's {@code decimal(precision, scale)}. The type omits the precision. */
   static FieldType parseType(String text, Position position) {
     Matcher matcher = TYPE.matcher(text);
     if (!matcher.matches()) {
@@ -42,6 +43,22 @@ final class DecimalRules {
               .formatted(text, FieldType.DECIMAL_DIGITS));
     }
     return FieldType.getDecimalType(scale);
+  }
+
+  /** Returns {@code value}, but an overflow beyond the precision of the valid {@code typeName}. */
+  static Expression limitPrecision(Expression value, String typeName) {
+    int precision = Integer.parseInt(TYPE.matcher(typeName).replaceFirst("$1"));
+    if (precision == FieldType.DECIMAL_DIGITS) {
+      return value;
+    }
+    FieldType type = value.type();
+    Expression isTooLarge =
+        new Expression.Comparison(
+            Expression.ComparisonOperator.GREATER_OR_EQUAL,
+            new Expression.Call(ScalarFunction.ABS, List.of(value), type),
+            new Literal(type, Decimals.getPowerOfTen(precision)));
+    Expression overflow = new Expression.Cast(new Literal(FieldType.FLOAT64, 1e30), type);
+    return new Expression.Case(List.of(new Expression.Branch(isTooLarge, overflow)), value);
   }
 
   /** Returns the literal {@code text}, which has a point, with the scale that it is written in. */

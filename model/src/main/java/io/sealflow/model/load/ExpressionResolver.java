@@ -236,7 +236,7 @@ final class ExpressionResolver {
                       "like",
                       List.of(subject, resolveConcatenation(test.concatenation())),
                       position)
-                  .resolveScalar(parser.getZoneReader());
+                  .resolveScalar(parser.getZoneReader(), rules);
           default -> new Expression.IsNull(subject);
         };
     return tree.getToken(SqlParser.NOT, 0) == null ? result : new Expression.Not(result);
@@ -258,7 +258,7 @@ final class ExpressionResolver {
     return operands.size() == 1
         ? operands.getFirst()
         : new FunctionCall("concat", prepareArguments("concat", operands), getPosition(tree.start))
-            .resolveScalar(parser.getZoneReader());
+            .resolveScalar(parser.getZoneReader(), rules);
   }
 
   private Expression resolveSum(SqlParser.SumContext tree) {
@@ -378,11 +378,15 @@ final class ExpressionResolver {
             type == FieldType.STRING ? formatFloat(excludeNegativeZero(operand)) : operand,
             type,
             getPosition(tree.start));
-    return result instanceof Expression.Cast cast
-            && operand.type() == FieldType.STRING
-            && type != FieldType.STRING
-        ? new Expression.Cast(
-            cast.operand(), type.isTimestamp() ? timeType : type, rules == RuleVersion.V1)
+    if (result instanceof Expression.Cast cast
+        && operand.type() == FieldType.STRING
+        && type != FieldType.STRING) {
+      result =
+          new Expression.Cast(
+              cast.operand(), type.isTimestamp() ? timeType : type, rules == RuleVersion.V1);
+    }
+    return type.isDecimal() && rules.isAtLeast(RuleVersion.V5)
+        ? DecimalRules.limitPrecision(result, name)
         : result;
   }
 
@@ -404,7 +408,7 @@ final class ExpressionResolver {
               name,
               prepareArguments(name, tree.arguments.stream().map(this::resolveExpression).toList()),
               position)
-          .resolveScalar(parser.getZoneReader());
+          .resolveScalar(parser.getZoneReader(), rules);
     }
     if (name.equals("lag") && scope.aggregates() != Aggregates.RUNNING) {
       throw ErrorCode.INVALID_VALUE.createException(

@@ -3,6 +3,7 @@ package io.sealflow.model.load;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Durations;
 import io.sealflow.model.Position;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Call;
 import io.sealflow.model.expression.Expression.Literal;
@@ -25,7 +26,7 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
   private static final int UNLIMITED = Integer.MAX_VALUE;
   private static final int MAX_ROUND_DIGITS = 308;
 
-  Expression resolveScalar(ZoneReader zones) {
+  Expression resolveScalar(ZoneReader zones, RuleVersion rules) {
     return switch (name) {
       case "window" -> resolveWindow(zones);
       case "coalesce" -> new Expression.Coalesce(unifyArguments());
@@ -51,8 +52,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
         checkCount(0, 0);
         yield new Literal(FieldType.FLOAT64, Math.PI);
       }
-      case "regexp_like", "regexp_extract" -> PatternCalls.resolveRegexp(findFunction(), this);
-      case "regexp_replace" -> PatternCalls.resolveRegexpReplace(this);
+      case "regexp_like", "regexp_extract" ->
+          PatternCalls.resolveRegexp(findFunction(), this, rules);
+      case "regexp_replace" -> PatternCalls.resolveRegexpReplace(this, rules);
       case "date_part", "date_format" -> PatternCalls.resolveDate(findFunction(), this, zones);
       default -> resolveFunction(findFunction());
     };

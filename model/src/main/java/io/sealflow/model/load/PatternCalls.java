@@ -4,6 +4,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sealflow.api.FieldType;
 import io.sealflow.columnar.time.StoredZone;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.DatePart;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Call;
@@ -33,12 +34,12 @@ final class PatternCalls {
 
   private PatternCalls() {}
 
-  static Expression resolveRegexp(ScalarFunction function, FunctionCall call) {
+  static Expression resolveRegexp(ScalarFunction function, FunctionCall call, RuleVersion rules) {
     boolean isExtract = function == ScalarFunction.REGEXP_EXTRACT;
     call.checkCount(2, isExtract ? 3 : 2);
     Expression text = call.getArgument(0, FieldType.STRING);
-    Literal pattern = new Literal(FieldType.STRING, requireText(call, 1));
     int groupCount = compileRegexp(call).groupCount();
+    Literal pattern = createPatternLiteral(call, rules);
     if (!isExtract) {
       return new Call(function, List.of(text, pattern), FieldType.BOOL);
     }
@@ -53,15 +54,24 @@ final class PatternCalls {
     return new Call(function, List.of(text, pattern, group), FieldType.STRING);
   }
 
-  static Expression resolveRegexpReplace(FunctionCall call) {
+  static Expression resolveRegexpReplace(FunctionCall call, RuleVersion rules) {
     call.checkCount(3, 3);
+    Expression text = call.getArgument(0, FieldType.STRING);
+    String replacement = readReplacement(call, compileRegexp(call).groupCount());
     return new Call(
         ScalarFunction.REGEXP_REPLACE,
         List.of(
-            call.getArgument(0, FieldType.STRING),
-            new Literal(FieldType.STRING, requireText(call, 1)),
-            new Literal(FieldType.STRING, readReplacement(call, compileRegexp(call).groupCount()))),
+            text, createPatternLiteral(call, rules), new Literal(FieldType.STRING, replacement)),
         FieldType.STRING);
+  }
+
+  private static Literal createPatternLiteral(FunctionCall call, RuleVersion rules) {
+    String pattern = requireText(call, 1);
+    return new Literal(
+        FieldType.STRING,
+        rules.isAtLeast(RuleVersion.V5)
+            ? RegexpCaseFolding.separateAlternatives(pattern)
+            : pattern);
   }
 
   /** Translates SQL's references to groups, and quotes all other characters. */
@@ -117,6 +127,15 @@ final class PatternCalls {
           call,
           "pattern",
           "has nested counts whose product exceeds " + MAX_NESTED_REPETITION_COUNT);
+    }
+    if (RegexpCaseFolding.foldsUnfoldableLetter(pattern)) {
+      throw createException(
+          call,
+          "pattern",
+          "cannot ignore the case of U+%X to U+%X; enclose that character or range in (?-i:...)"
+              .formatted(
+                  RegexpCaseFolding.UNFOLDABLE_RANGE.first(),
+                  RegexpCaseFolding.UNFOLDABLE_RANGE.last()));
     }
     try {
       return Pattern.compile(pattern);

@@ -12,6 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneRules;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The functions with a literal pattern or field name, which is parsed once. */
@@ -24,26 +25,26 @@ final class PatternFunctions {
   /** Returns the function of {@code call}, whose first argument is a string. */
   static Function<Object[], Object> compileFunction(Expression.Call call) {
     return switch (call.function()) {
-      case REGEXP_LIKE -> {
-        Pattern pattern = Pattern.compile(getText(call, 1));
-        yield values -> pattern.matcher((String) values[0]).find();
-      }
-      case REGEXP_EXTRACT -> {
-        Pattern pattern = Pattern.compile(getText(call, 1));
-        yield values -> extractGroup(pattern.matcher((String) values[0]), (Long) values[2]);
-      }
-      case REGEXP_REPLACE -> {
-        Pattern pattern = Pattern.compile(getText(call, 1));
-        yield values ->
-            replaceMatches(
-                pattern.matcher((String) values[0]), (String) values[0], (String) values[2]);
-      }
+      case REGEXP_LIKE -> createRegexpFunction(call, (matcher, _) -> matcher.find());
+      case REGEXP_EXTRACT ->
+          createRegexpFunction(call, (matcher, values) -> extractGroup(matcher, (Long) values[2]));
+      case REGEXP_REPLACE ->
+          createRegexpFunction(
+              call,
+              (matcher, values) -> replaceMatches(matcher, (String) values[0], (String) values[2]));
       case DATE_PART -> createDateFunction(call, DatePart.valueOf(getText(call, 0))::getValue);
       case DATE_FORMAT ->
           createDateFunction(
               call, DateTimeFormatter.ofPattern(getText(call, 0), Locale.ROOT)::format);
       default -> StringFunctions.getFunction(call.function());
     };
+  }
+
+  private static Function<Object[], Object> createRegexpFunction(
+      Expression.Call call, BiFunction<Matcher, Object[], Object> function) {
+    Pattern pattern = Pattern.compile(getText(call, 1));
+    return DeepPatterns.provideStack(
+        pattern, values -> function.apply(pattern.matcher((String) values[0]), values));
   }
 
   /** RE2/J's own loop would continue within a surrogate pair after an empty match. */
