@@ -73,7 +73,7 @@ public final class Analyzer {
         graph.getCycles(),
         pipeline.sinks().stream()
             .filter(sink -> !sink.key().isEmpty())
-            .map(new TableRule(graph, components, streams)::analyzeTable)
+            .map(new TableRule(components, streams, rules)::analyzeTable)
             .toList(),
         List.copyOf(diagnostics));
   }

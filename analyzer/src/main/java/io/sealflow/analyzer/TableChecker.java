@@ -2,6 +2,7 @@ package io.sealflow.analyzer;
 
 import io.sealflow.api.Field;
 import io.sealflow.model.Component;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.Sink;
@@ -57,10 +58,20 @@ record TableChecker(Analysis analysis) {
         || component.component().broadcastsRight()) {
       return false;
     }
-    List<Set<String>> copies =
-        component.findShardFields(analysis.components()).stream().map(Set::of).toList();
-    return component.component().getOutputs().stream()
-        .anyMatch(output -> reachesKey(component.component(), output, copies, sink));
+    RuleVersion rules = analysis.pipeline().rules();
+    WindowOrderRule windows = new WindowOrderRule(component, analysis.streams(), rules);
+    for (Signature.Output output : component.component().getOutputs()) {
+      List<Set<String>> copies = new ArrayList<>();
+      component.findShardFields(analysis.components()).forEach(field -> copies.add(Set.of(field)));
+      List<String> ordering = windows.findOrderingFields(output);
+      if (rules.isAtLeast(RuleVersion.V5) && ordering != null) {
+        copies.add(Set.copyOf(ordering));
+      }
+      if (reachesKey(component.component(), output, copies, sink)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

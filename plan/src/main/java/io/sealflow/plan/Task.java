@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gate the fields that divide the component's state
  * @param orderBy the leading keys of the canonical order
+ * @param windowFields the sort of a step compares them before {@code orderBy}; they are equal
+ *     within a partition
  * @param timeField the field that drives timers and expiry; null unless rows are released by prefix
  * @param outputs the outputs that this task emits; all of the component's unless it was split
  * @param isPrimary false for the further parts of a split component, which report no errors
@@ -34,6 +36,8 @@ public record Task(
     Component component,
     List<String> gate,
     List<SortKey> orderBy,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> windowFields,
     boolean canShareSort,
     @Nullable String timeField,
     TimerRules timerRules,
@@ -116,10 +120,18 @@ public record Task(
             .anyMatch(path -> path.from().equals(name) && path.emits() && !path.isFinal());
   }
 
+  /** Returns the leading keys of the order in which a step applies the rows of all partitions. */
+  public List<SortKey> getSortKeys() {
+    return Stream.concat(
+            windowFields.stream().map(field -> new SortKey(field, false)),
+            orderBy.stream().filter(key -> !windowFields.contains(key.field())))
+        .toList();
+  }
+
   /** Returns a value that is equal for those inputs of a shuffle that can share a sorted buffer. */
   public Object getSortIdentity(Input input) {
     return canShareSort
-        ? List.of(input.waitTerms(), orderBy)
+        ? List.of(input.waitTerms(), getSortKeys())
         : List.of(getName(), outputs, input.index());
   }
 

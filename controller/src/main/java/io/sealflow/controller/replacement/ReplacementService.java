@@ -38,10 +38,13 @@ import io.sealflow.protocol.metadata.ShardOptions;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Answers the calls by which an administrator starts and follows a {@link Replacement}. */
 public final class ReplacementService {
@@ -100,9 +103,10 @@ public final class ReplacementService {
 
   VersionStatus createStatus() {
     Deployment deployment = TopologyLookup.requireDeployment(metadata);
+    List<PipelineVersion> versions = listLatestVersions();
     return new VersionStatus(
         deployment,
-        listLatestVersions(),
+        versions,
         ReplacementStatus.of(metadata.getReplacement()),
         activator.getLastEventTimes(),
         activator.getPresentTimes(),
@@ -113,7 +117,20 @@ public final class ReplacementService {
             .map(Sink::name)
             .filter(this::hasDeletedRecords)
             .toList(),
-        reshardings.describeLayout());
+        reshardings.describeLayout(),
+        findMultiLogVersions(versions));
+  }
+
+  private Map<String, List<Integer>> findMultiLogVersions(List<PipelineVersion> versions) {
+    Map<String, List<Integer>> numbers = new TreeMap<>();
+    for (PipelineVersion version : versions) {
+      for (Sink sink : version.sinks()) {
+        if (metadata.getVersions().getSinkLogs(version, sink.name()).size() > 1) {
+          numbers.computeIfAbsent(sink.name(), _ -> new ArrayList<>()).add(version.number());
+        }
+      }
+    }
+    return numbers;
   }
 
   private boolean hasDeletedRecords(String sink) {
@@ -148,7 +165,10 @@ public final class ReplacementService {
     int firstIndex = versions.size();
     long byteCount = 0;
     while (firstIndex > 0 && byteCount < MAX_REPORTED_VERSION_BYTES) {
-      byteCount += RecordCodec.of(PipelineVersion.class).encode(versions.get(--firstIndex)).length;
+      byteCount +=
+          RecordCodec.of(PipelineVersion.class)
+              .encode(versions.get(--firstIndex), SoftwareRelease.CURRENT.maxLevel())
+              .length;
     }
     return versions.subList(firstIndex, versions.size());
   }

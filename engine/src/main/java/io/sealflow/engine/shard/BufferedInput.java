@@ -122,7 +122,7 @@ final class BufferedInput {
 
   /** Returns whether the order starts with a sealed timestamp. */
   private static boolean startsWithTimestamp(Member member) {
-    List<SortKey> orderBy = member.runner().getTask().orderBy();
+    List<SortKey> orderBy = member.runner().getTask().getSortKeys();
     return !orderBy.isEmpty()
         && member.input().waitTerms().stream()
             .map(term -> term.findTimeField(orderBy.getFirst().field()))
@@ -134,7 +134,7 @@ final class BufferedInput {
   private static RowOrder createLeadingOrder(Member member, Layout layout) {
     Schema schema = member.runner().getSchema(member.input());
     List<RowOrder.Key> keys = new ArrayList<>();
-    for (SortKey key : member.runner().getTask().orderBy()) {
+    for (SortKey key : member.runner().getTask().getSortKeys()) {
       if (schema.indexOf(key.field()) >= 0) {
         keys.add(
             new RowOrder.Key(
@@ -165,7 +165,7 @@ final class BufferedInput {
     return buffer;
   }
 
-  /** Returns the order by {@code order_by} alone. */
+  /** Returns the order by {@link Task#getSortKeys} alone. */
   RowOrder getLeadingOrder() {
     return leadingOrder;
   }

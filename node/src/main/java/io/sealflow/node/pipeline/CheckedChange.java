@@ -69,7 +69,8 @@ public record CheckedChange(
     List<String> refusals = new ArrayList<>(report.getRefusals());
     List<String> lines = new ArrayList<>();
     checkTopology(status.getVersions(), running, report, topology, refusals, lines);
-    var tables = new TableChanges(status, topology, report.keptSeals(), overrides.accepted);
+    var tables =
+        new TableChanges(new SinkHistory(status, running), report, topology, overrides.accepted);
     tables.addFindings(refusals, lines);
     boolean hasOtherRetention =
         !status.deployment().withRetentionsOf(topology).equals(status.deployment());

@@ -64,6 +64,7 @@ public record CurrentRulesPlanner(Executor executor) implements UpgradePlanner {
     }
     Set<String> names =
         RuleCorrections.findCorrectedNames(active, StoredPlans.read(planned), isReplacement);
+    names.addAll(new SinkHistory(status, active).findTablesWithOtherTimes());
     if (names.isEmpty()) {
       return new Outcome.Unneeded();
     }

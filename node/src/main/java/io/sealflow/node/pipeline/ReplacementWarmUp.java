@@ -15,6 +15,7 @@ import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +73,6 @@ public final class ReplacementWarmUp {
 
   private static <T> T copyRecord(Class<T> type, T value) {
     RecordCodec<T> codec = RecordCodec.of(type);
-    return codec.decode(codec.encode(value));
+    return codec.decodeWithLevel(codec.encodeWithLevel(value, SoftwareRelease.CURRENT.maxLevel()));
   }
 }

@@ -1,5 +1,7 @@
 package io.sealflow.node.pipeline;
 
+import io.sealflow.plan.StreamGraph;
+import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.PipelineVersion;
@@ -7,25 +9,27 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.topology.Topology;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a replacement does to the tables of sinks. */
 final class TableChanges {
-  private final VersionStatus status;
+  private final SinkHistory history;
+  private final StreamGraph graph;
   private final Set<String> acceptedNames;
   private final Map<String, ComponentStart> starts = new TreeMap<>();
   private final List<String> refusals = new ArrayList<>();
   private final List<String> lines = new ArrayList<>();
 
-  /** {@code keptSeals} are the streams whose seals stay as they are. */
   TableChanges(
-      VersionStatus status, Topology planned, Set<String> keptSeals, Set<String> acceptedNames) {
-    this.status = status;
+      SinkHistory history, ChangeReport report, Topology planned, Set<String> acceptedNames) {
+    this.history = history;
+    graph = report.graph();
+    VersionStatus status = history.status();
     this.acceptedNames = acceptedNames;
     PipelineVersion active = status.getVersions().getActive();
     for (Sink sink : planned.sinks()) {
@@ -34,7 +38,7 @@ final class TableChanges {
         starts.put(
             SinkKey.getTableName(sink.name()),
             chooseStart(sink, key, active.findSink(sink.name())));
-        if (keptSeals.contains(sink.name())) {
+        if (report.keptSeals().contains(sink.name())) {
           starts.put(SinkKey.getSealsName(sink.name()), ComponentStart.RESTORED);
         }
       }
@@ -70,22 +74,23 @@ final class TableChanges {
     lines.add(
         "Sink %s gets a table with the key %s, built from its retained records."
             .formatted(sink.name(), key.fields()));
-    String remedy = "builds it from the other records";
-    if (status.truncatedSinks().contains(sink.name())) {
-      addRisk(sink.name(), "its table would lack the records that the sink has deleted", remedy);
-    } else if (hasRecordsWithoutKey(sink, key)) {
-      addRisk(
-          sink.name(),
-          "its table would lack the earlier records that have other key fields or types",
-          remedy);
+    List<String> risks = history.findRisks(sink, key, findUpstreams(sink.name()));
+    if (!risks.isEmpty()) {
+      addRisk(sink.name(), String.join(", and ", risks), "builds it from the retained records");
     }
     return acceptedNames.contains(sink.name()) ? ComponentStart.EMPTY : ComponentStart.REBUILT;
   }
 
-  private boolean hasRecordsWithoutKey(Sink sink, SinkKey key) {
-    return status.versions().stream()
-        .flatMap(version -> Stream.ofNullable(version.findSink(sink.name())))
-        .anyMatch(earlier -> !key.matchesFields(sink.schema(), earlier.schema()));
+  private Set<String> findUpstreams(String sink) {
+    Set<String> streams = new HashSet<>(Set.of(sink));
+    for (String name : graph.findUpstreamComponents(sink)) {
+      graph
+          .getPipeline()
+          .getComponent(name)
+          .getInputs()
+          .forEach(input -> streams.add(input.stream()));
+    }
+    return streams;
   }
 
   private void addRisk(String sink, String reason, String remedy) {

@@ -1,5 +1,8 @@
 package io.sealflow.planner.change;
 
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.LogOrder;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -63,7 +67,19 @@ public final class RuleCorrections {
           .filter(Component.Custom.class::isInstance)
           .forEach(each -> names.add(each.getName()));
     }
+    if (!pipeline.rules().isAtLeast(RuleVersion.V5)) {
+      earlier.analysis().tables().stream()
+          .filter(table -> dependsOnSteps(earlier.analysis(), table))
+          .forEach(table -> names.add(table.sink()));
+    }
     return names;
+  }
+
+  /** Before V5, the last record of a table's key can depend on how the seals fall into steps. */
+  private static boolean dependsOnSteps(Analysis analysis, TableAnalysis table) {
+    return table.lastRecord() == TableAnalysis.LastRecord.LOG_ORDER
+        && Objects.requireNonNull(LogOrder.find(analysis, table.sink()))
+            .dependsOnSteps(table.key());
   }
 
   /** V3 corrects what a failed callback, or a failed expression of a threshold, leaves behind. */

@@ -4,6 +4,7 @@ import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.ComponentAnalysis;
 import io.sealflow.analyzer.Coordination;
 import io.sealflow.analyzer.TieBreakers;
+import io.sealflow.analyzer.WindowOrderRule;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.SealTerm;
@@ -112,6 +113,12 @@ final class AnalyzedGraph {
 
   ComponentAnalysis getAnalysis(Task task) {
     return analysis.getComponent(task.getName());
+  }
+
+  /** Returns {@link Task#windowFields}. */
+  List<String> findWindowFields(ComponentAnalysis component) {
+    return new WindowOrderRule(component, analysis.streams(), getPipeline().rules())
+        .findLeadingFields();
   }
 
   /** Returns the stream's seal terms, which are empty if it is not sealed. */

@@ -30,6 +30,7 @@ import io.sealflow.protocol.topology.ProducerGroup;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.SinkKey;
+import io.sealflow.protocol.topology.SinkOrder;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
@@ -469,7 +470,11 @@ public final class Planner {
   private void addSink(String name, Schema schema, long retentionMillis) {
     TableAnalysis table = analysis.findTable(name);
     SinkKey key = table == null ? null : SinkKeys.createKey(table, graph.getTerms(name));
-    sinks.put(name, new Sink(name, schema, new ArrayList<>(), retentionMillis, key));
+    SinkOrder order =
+        pipeline.rules().isAtLeast(RuleVersion.V5) && isSink(name)
+            ? SinkKeys.createOrder(analysis, name)
+            : null;
+    sinks.put(name, new Sink(name, schema, new ArrayList<>(), retentionMillis, key, order));
   }
 
   /** Adds an output of the current stage to {@code sink}, for rows that stem from {@code from}. */

@@ -1,14 +1,36 @@
 package io.sealflow.planner.plan;
 
+import io.sealflow.analyzer.Analysis;
+import io.sealflow.analyzer.LogOrder;
+import io.sealflow.analyzer.StreamAnalysis;
 import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.columnar.time.TimeMapping;
 import io.sealflow.model.SealTerm;
 import io.sealflow.protocol.topology.SinkKey;
+import io.sealflow.protocol.topology.SinkOrder;
 import java.util.List;
 
 /** Translates the analysis of a sink's table into what the runtime knows of it. */
-final class SinkKeys {
+public final class SinkKeys {
   private SinkKeys() {}
+
+  /** Returns the order of the records of {@code sink}, with or without a key. */
+  public static SinkOrder createOrder(Analysis analysis, String sink) {
+    TableAnalysis table = analysis.findTable(sink);
+    List<List<String>> shardCopies;
+    if (table != null && table.lastRecord() == TableAnalysis.LastRecord.ORDER) {
+      shardCopies = table.key().stream().map(List::of).toList();
+    } else {
+      LogOrder logs = LogOrder.find(analysis, sink);
+      shardCopies = logs == null ? null : logs.shardCopies();
+    }
+    StreamAnalysis stream = analysis.getStream(sink);
+    String timeField = stream.findFinestTimeField();
+    return new SinkOrder(
+        shardCopies,
+        timeField,
+        timeField == null ? TimeMapping.IDENTITY : stream.getWindow(timeField));
+  }
 
   static SinkKey createKey(TableAnalysis table, List<SealTerm> terms) {
     String timeField = table.timeField();

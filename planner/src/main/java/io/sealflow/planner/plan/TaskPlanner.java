@@ -89,6 +89,9 @@ final class TaskPlanner {
         analysis.component(),
         analysis.gate(),
         analysis.orderBy(),
+        inputs.stream().anyMatch(input -> input.handling().isBuffered())
+            ? graph.findWindowFields(analysis)
+            : List.of(),
         // The default order is a window, in which all rows would tie.
         inputs.size() == 1 && !signature.orderBy().isEmpty() && !isVersioned(0),
         analysis.release() == Release.PREFIX && analysis.component().interval() == null

@@ -15,6 +15,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,6 +92,7 @@ public final class ReplacementMessages implements MessageCatalog {
    * @param sourcesSealedAhead those with a seal beyond their last event time, as at their end
    * @param hasCorrectedShards whether shards of the active version have got other jars than its own
    * @param truncatedSinks those that have deleted records
+   * @param multiLogVersions by sink, those of {@code versions} in which it has had several logs
    */
   public record VersionStatus(
       Deployment deployment,
@@ -102,7 +104,8 @@ public final class ReplacementMessages implements MessageCatalog {
       List<String> sourcesSealedAhead,
       boolean hasCorrectedShards,
       List<String> truncatedSinks,
-      ReshardingMessages.ShardLayout layout) {
+      ReshardingMessages.ShardLayout layout,
+      @SinceRevision(value = 5, isOptional = true) Map<String, List<Integer>> multiLogVersions) {
     public PipelineVersions getVersions() {
       return new PipelineVersions(deployment.topology(), versions);
     }

@@ -9,6 +9,7 @@ import io.sealflow.protocol.topology.SourceEvolution;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +78,10 @@ public record NextVersion(Topology topology, PipelineVersion version) {
                 deployed.outputs(), planned.outputs(), output -> translateOutput(output, version)),
             mergeSinks(deployed.sinks(), version));
     NextVersion next = new NextVersion(topology, version);
-    int sizeBytes = RecordCodec.of(Topology.class).encode(next.createStoredTopology()).length;
+    int sizeBytes =
+        RecordCodec.of(Topology.class)
+            .encode(next.createStoredTopology(), SoftwareRelease.CURRENT.maxLevel())
+            .length;
     if (sizeBytes > MAX_TOPOLOGY_BYTES) {
       throw new IllegalArgumentException(
           "the topology of version %d has %d bytes, but the limit is %d"

@@ -29,6 +29,7 @@ final class TableRows {
   private final TableLayout layout;
   private final ShardRange keys;
   private final SortedStore store;
+  private final TableTimes tableTimes;
   private final RecordCache cache;
   private final WireWriter buffer = new WireWriter();
   private long missCount;
@@ -38,6 +39,7 @@ final class TableRows {
     this.layout = layout;
     this.keys = keys;
     this.store = store;
+    tableTimes = new TableTimes(layout);
   }
 
   /**
@@ -102,7 +104,11 @@ final class TableRows {
 
   /** Versions are applied in order, so the later one wins a tie between different schemas. */
   private TableRow selectLast(TableRow earlier, TableRow later) {
-    int order = layout.key().selectsByTime() ? TableRow.BY_TIME.compare(earlier, later) : -1;
+    int order =
+        layout.key().selectsByTime()
+            ? TableRow.BY_TIME.compare(
+                tableTimes.convertTime(earlier), tableTimes.convertTime(later))
+            : -1;
     if (order == 0) {
       Schema schema = layout.getSchema(TableCodec.getVersion(later.record()));
       order =
@@ -170,7 +176,8 @@ final class TableRows {
       // Until its time is complete, the row decides whether a late record is the last one.
       if (row.isExpired(expiry)
           && (!layout.key().selectsByTime()
-              || row.timeMillis() < seals.getCompleteBefore(List.of(cursor.getKey()))[0])) {
+              || tableTimes.convertTime(row).timeMillis()
+                  < seals.getCompleteBefore(List.of(cursor.getKey()))[0])) {
         expiredKeys.add(cursor.getKey());
       }
     }

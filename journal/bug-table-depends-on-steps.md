@@ -1,0 +1,25 @@
+# A table depended on how the seals fell into steps
+
+Found by an independent, model-run test, and its variants by `StepIndependenceTest`. Case: `table-keeps-older-window-after-one-seal-closes-two`.
+
+**Symptom.** The largest payment of each merchant and hour was keyed by merchant. If one seal closed two hours, the table kept the row of 10:00, and consumers got 11:00 first.
+
+**Cause.** A step sorted all rows that it released by `order_by` alone. `TableRule` trusted the order of the log whenever one log held the key.
+
+**Fix.** From the rules V5, a sort by partition compares the gate's windows first, unless `order_by` already starts with a time that determines them. `WindowOrderRule` also names the outputs whose order no sort can fix, and their tables select by sealed time or by a sequencer:
+
+- Reads that wait for a finer seal of their own, as in a `left` join with the previous hour or an interval join.
+- An output of several phases of a step, such as records and closes.
+- Sources that put one time into different windows, a prefix that is coarser than the gate's window, and an unsealed timestamp before the window in the gate.
+
+An upgrade replaces a pipeline only if one of its tables is affected.
+
+| Option | Result |
+|---|---|
+| Select by sealed time whenever the key lacks the window | Rejected. Ties go to the greatest fields, so a running total within an hour would keep its maximum instead of its last value |
+| Only sort by windows | 9 of 800 seeds still differed: seven through reads, one through an interval join and one through a coarse prefix |
+| That, and exclude reads and prefixes | 3 of 1,500 differed, all with sources that derive one window differently |
+
+**Cost.** A further sort key where `order_by` does not start with the time. The table of an excluded output without a sealed time needs a sequencer.
+
+**Test.** `StepIndependenceTest` runs random pipelines with every seal on three shards and with merged seals on one, and compares the tables. `TableChangeTest.upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong` covers the switch.

@@ -1,0 +1,230 @@
+package io.sealflow.node;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.AdminClient;
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SealflowClient;
+import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.node.pipeline.CheckedChange;
+import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A table that a replacement builds or keeps has each key's last record, or is refused. */
+class TableChangeTest {
+  private static final long HOUR = 3_600_000;
+  private static final String PIPELINE =
+      """
+      pipeline: tables
+      sources:
+        updates:
+          fields: {card: int64, time: timestamp, revision: int64}
+          derived: {hour: "window(time, '1h')", day: "window(time, '1d')"}
+          seal: [time]
+          session_timeout: never
+      components:
+        timeless: {type: map, input: updates, select: {card: card, revision: revision}}
+        numbered: {type: sequence, input: updates, by: [card]}
+        largest: {type: deduplicate, input: updates, by: [card, hour], order_by: [revision desc]}
+        timed: {type: map, input: updates, select: {card: card, revision: revision, %s}}
+      sinks: [updates, %s]
+      """;
+  private static final String SAME_TIME = "time: time";
+
+  private final Simulation simulation = new Simulation(1);
+  private final AssembledCluster cluster =
+      new AssembledCluster(simulation, ClusterLayout.DEFAULT.createNodes());
+  private final SealflowClient client = cluster.connect(simulation.addClient());
+  private final AdminClient admin = client.getAdminClient();
+  private final ReplacementClient replacements = new ReplacementClient(client);
+  private int shardCount = 2;
+  private Producer producer;
+
+  @ParameterizedTest
+  @CsvSource({
+    "V5, timeless, 2, false, true",
+    "V5, timeless, 1, true,  false",
+    "V5, numbered, 2, true,  false",
+    "V5, largest,  2, true,  false",
+    "V5, timed,    2, true,  false",
+    "V4, timeless, 2, false, true",
+    "V4, numbered, 2, false, false",
+    "V4, largest,  1, false, true",
+    "V4, timed,    2, true,  false"
+  })
+  void builtTableHasTheLastRevisionsUnlessItIsRefused(
+      RuleVersion rules, String sink, int shards, boolean hasFurtherVersion, boolean isRefused) {
+    shardCount = shards;
+    deployPipeline(createBundle(rules, SAME_TIME, sink));
+    for (long revision = 1; revision <= 3; revision++) {
+      for (long card = 0; card < 10; card++) {
+        sendUpdate(card, revision * HOUR, revision);
+      }
+    }
+    waitFor(producer.seal(4 * HOUR));
+    if (hasFurtherVersion) {
+      replacePipeline(createBundle(rules, SAME_TIME + ", note: 1", sink));
+    }
+
+    Bundle keyed = createBundle(RuleVersion.CURRENT, SAME_TIME, declareKey(sink));
+    if (isRefused) {
+      assertThat(checkChange(keyed).refusals()).singleElement().asString().contains("superseded");
+      assertThat(checkChange(keyed, sink).refusals()).isEmpty();
+    } else {
+      replacePipeline(keyed);
+      for (long card = 0; card < 10; card++) {
+        assertThat(lookUpRevision(sink, card)).isEqualTo(3L);
+      }
+    }
+  }
+
+  @Test
+  void logsOfAReshardingCountAsSeveral() {
+    shardCount = 1;
+    deployPipeline(createBundle(RuleVersion.CURRENT, SAME_TIME, "timeless"));
+    shardCount = 2;
+    replacePipeline(createBundle(RuleVersion.CURRENT, SAME_TIME, "timeless"));
+
+    assertThat(
+            checkChange(createBundle(RuleVersion.CURRENT, SAME_TIME, declareKey("timeless")))
+                .refusals())
+        .singleElement()
+        .asString()
+        .contains("superseded");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"numbered, false", "timed, false", "numbered, true"})
+  void tableOfASinkThatMissedEventsIsRefused(String sink, boolean isAddedFirst) {
+    deployPipeline(createBundle(RuleVersion.CURRENT, SAME_TIME, "timeless"));
+    Bundle keyed = createBundle(RuleVersion.CURRENT, SAME_TIME, "timeless, " + declareKey(sink));
+    assertThat(checkChange(keyed).refusals()).isEmpty();
+    sendUpdate(7, HOUR, 1);
+    waitFor(producer.seal(2 * HOUR));
+    simulation.runFor(Duration.ofSeconds(2));
+    if (isAddedFirst) {
+      replacePipeline(createBundle(RuleVersion.CURRENT, SAME_TIME, "timeless, " + sink));
+    }
+
+    assertThat(checkChange(keyed).refusals())
+        .singleElement()
+        .asString()
+        .contains("before the sink was added", "--accept " + sink);
+    assertThat(checkChange(keyed, sink).refusals()).isEmpty();
+  }
+
+  /** Card 1 gets a later event after the switch, and card 2 one of an earlier day. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          V5 | true  | time: time, day: day      | day: day
+          V5 | true  | time: time                | day: day
+          V5 | true  | day: day                  | time: time
+          V5 | true  | time: time                | as_of: time
+          V5 | true  | expiry: time + 2592000000 | time: time
+          V5 | true  | time: time                | expiry: time + 2592000000
+          V5 | false | time: time                | day: day
+          V5 | false | time: time                | as_of: time
+          V4 | true  | time: time, day: day      | day: day
+          V4 | true  | time: time                | day: day
+          """)
+  void rowsOfAnotherTimeFieldAreComparedByTheActiveOne(
+      RuleVersion rules, boolean hasKey, String firstTimes, String nextTimes) {
+    deployPipeline(createBundle(rules, firstTimes, hasKey ? declareKey("timed") : "timed"));
+    sendUpdate(1, 33 * HOUR, 1);
+    sendUpdate(2, 33 * HOUR, 1);
+    replacePipeline(createBundle(RuleVersion.CURRENT, nextTimes, declareKey("timed")));
+    sendUpdate(1, 39 * HOUR, 2);
+    sendUpdate(2, 15 * HOUR, 2);
+
+    assertThat(List.of(lookUpRevision("timed", 1), lookUpRevision("timed", 2)))
+        .containsExactly(2L, 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"largest, false, 2", "numbered, false, 1", "timed, false, 1", "timed, true, 3"})
+  void upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong(
+      String sink, boolean hasOtherTime, int expectedVersion) {
+    cluster.setAutomaticRuleUpgrade(false);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    deployPipeline(createBundle(RuleVersion.V4, SAME_TIME, declareKey(sink)));
+    sendUpdate(1, HOUR, 1);
+    if (hasOtherTime) {
+      replacePipeline(createBundle(RuleVersion.V4, "day: day", declareKey(sink)));
+    }
+    sendUpdate(1, 2 * HOUR, 2);
+    cluster.setAutomaticRuleUpgrade(true);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+    sendUpdate(1, 3 * HOUR, 3);
+    waitFor(producer.seal(4 * HOUR));
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
+    assertThat(lookUpRevision(sink, 1)).isEqualTo(3L);
+  }
+
+  private static String declareKey(String sink) {
+    return "{stream: " + sink + ", key: [card]}";
+  }
+
+  private Bundle createBundle(RuleVersion rules, String times, String sinks) {
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", PIPELINE.formatted(times, sinks), Map.of(), rules),
+        List.of(),
+        Map.of("shards", "" + shardCount));
+  }
+
+  private void deployPipeline(Bundle bundle) {
+    waitFor(admin.waitUntilReady(Duration.ofMinutes(1)));
+    waitFor(admin.deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    producer = waitFor(client.openProducer(ProducerOptions.of("updates", "0")));
+  }
+
+  private CheckedChange checkChange(Bundle bundle, String... acceptedNames) {
+    var status = waitFor(replacements.getStatus());
+    return CheckedChange.check(
+        status,
+        waitFor(admin.downloadBundle(status.deployment())),
+        bundle,
+        new CheckedChange.Overrides(Set.of(acceptedNames), Set.of()));
+  }
+
+  private void replacePipeline(Bundle bundle) {
+    CheckedChange checked = checkChange(bundle);
+    assertThat(checked.refusals()).isEmpty();
+    waitFor(replacements.replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT));
+  }
+
+  private void sendUpdate(long card, long timeMillis, long revision) {
+    waitFor(producer.send(List.of(card, timeMillis, revision)));
+  }
+
+  private @Nullable Object lookUpRevision(String sink, long card) {
+    waitFor(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+    var table = waitFor(client.openTable(sink)).withWait(Duration.ofSeconds(30));
+    return requireNonNull(waitFor(table.lookUpKey(card)).getRecord()).get("revision");
+  }
+
+  private <T> T waitFor(CompletableFuture<T> future) {
+    return simulation.runUntilDone(future, Duration.ofMinutes(2));
+  }
+}
