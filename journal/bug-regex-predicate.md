@@ -8,3 +8,6 @@ An independent model-run test found this.
 `Scanner` and reflective calls are not covered.
 
 **Test.** `CallbackLimitsTest`.
+
+**A fault of that rewriter.** A serializable method reference that had become a bridge could not be deserialized, because its class accepts only the original method. That would now have hit deployments of every release.
+The bridge's name holds the original, which `SerializedBridges` restores (`ComponentJarsTest.serializedReferenceToAReplacedMethodIsRestored`).

@@ -1,5 +1,8 @@
 package io.sealflow.operators.guard;
 
+import java.lang.classfile.CodeTransform;
+import java.lang.constant.ClassDesc;
+import java.lang.invoke.SerializedLambda;
 import io.sealflow.model.RuleVersion;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
@@ -80,7 +83,7 @@ public final class PortableInstrumentation {
           public void accept(ClassBuilder builder, ClassElement element) {
             if (element instanceof MethodModel method) {
               builder.transformMethod(
-                  method, MethodTransform.transformingCode(rewriter::rewriteElement));
+                  method, MethodTransform.transformingCode(rewriter.createTransform(method)));
             } else {
               builder.with(element);
             }
@@ -91,6 +94,29 @@ public final class PortableInstrumentation {
             rewriter.bridges.forEach(bridge -> bridge.accept(builder));
           }
         });
+  }
+
+  private CodeTransform createTransform(MethodModel method) {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        if (method.methodName().equalsString("$deserializeLambda$")) {
+          ClassDesc lambda = ClassDesc.of(SerializedLambda.class.getName());
+          code.aload(0)
+              .loadConstant(model.thisClass().asSymbol())
+              .invokestatic(
+                  ClassDesc.of(SerializedBridges.class.getName()),
+                  "restoreTarget",
+                  MethodTypeDesc.of(lambda, lambda, ConstantDescs.CD_Class))
+              .astore(0);
+        }
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        rewriteElement(code, element);
+      }
+    };
   }
 
   private void rewriteElement(CodeBuilder code, CodeElement element) {
@@ -142,7 +168,7 @@ public final class PortableInstrumentation {
           writer.accept(code, opcode);
           code.return_(TypeKind.from(type.returnType()));
         };
-    String name = bridgePrefix + bridges.size();
+    String name = bridgePrefix + bridges.size() + SerializedBridges.encodeTarget(handle);
     bridges.add(builder -> builder.withMethodBody(name, type, BRIDGE_FLAGS, body));
     Kind kind = model.flags().has(AccessFlag.INTERFACE) ? Kind.INTERFACE_STATIC : Kind.STATIC;
     return MethodHandleDesc.ofMethod(kind, model.thisClass().asSymbol(), name, type);

@@ -106,6 +106,29 @@ class ComponentJarsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      String::toLowerCase | i
+      "I"::matches | true
+      """)
+  void serializedReferenceToAReplacedMethodIsRestored(String reference, String expected)
+      throws Exception {
+    String expression =
+        """
+        ((java.util.concurrent.Callable<Object>) () -> {
+          interface Mapper extends java.io.Serializable { Object apply(String text); }
+          var bytes = new java.io.ByteArrayOutputStream();
+          new java.io.ObjectOutputStream(bytes).writeObject((Mapper) %s);
+          var input = new java.io.ByteArrayInputStream(bytes.toByteArray());
+          return ((Mapper) new java.io.ObjectInputStream(input).readObject()).apply("I");
+        }).call()"""
+            .formatted(reference);
+    assertThat(evaluateInTurkish(compileJar(expression), RuleVersion.CURRENT)).isEqualTo(expected);
+  }
+
   /** The deploying JDK had another offset for Paris, one further zone, and no Tokyo. */
   @ParameterizedTest
   @CsvSource(
