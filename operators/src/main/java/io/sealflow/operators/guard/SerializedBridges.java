@@ -46,6 +46,8 @@ public final class SerializedBridges {
         parts[2],
         parts[3],
         lambda.getInstantiatedMethodType(),
-        IntStream.range(0, lambda.getCapturedArgCount()).mapToObj(lambda::getCapturedArg).toArray());
+        IntStream.range(0, lambda.getCapturedArgCount())
+            .mapToObj(lambda::getCapturedArg)
+            .toArray());
   }
 }
