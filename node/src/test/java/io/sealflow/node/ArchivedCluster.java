@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.SealflowClient;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
-/** Three assembled nodes with an archive, and a client that follows their restores. */
+/** Assembled nodes with an archive, and a client that follows their restores. */
 final class ArchivedCluster {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
@@ -27,10 +28,15 @@ final class ArchivedCluster {
   final AssembledCluster nodes;
   SealflowClient client;
 
+  /** Starts three nodes with all roles. */
   ArchivedCluster(long seed) {
+    this(seed, AssembledCluster::startCompact);
+  }
+
+  ArchivedCluster(long seed, Function<Simulation, AssembledCluster> nodeFactory) {
     simulation = new Simulation(seed);
     store = new SimulatedObjectStore(simulation);
-    nodes = AssembledCluster.startCompact(simulation);
+    nodes = nodeFactory.apply(simulation);
     startOnEmptyDisks(_ -> store, false);
   }
 

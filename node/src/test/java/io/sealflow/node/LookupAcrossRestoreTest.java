@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class LookupAcrossRestoreTest {
       sinks: [{stream: balances, key: [card_id]}]
       """;
 
-  private final ArchivedCluster cluster = new ArchivedCluster(43);
+  private final ArchivedCluster cluster = new ArchivedCluster(43, simulation -> new AssembledCluster(simulation, new ClusterLayout(3, 3, 3).createNodes()));
   private SinkTable survivingTable;
   private Cursor restoredCursor;
   private Cursor lostCursor;
@@ -40,12 +41,16 @@ class LookupAcrossRestoreTest {
     Producer producer = openProducer();
     cluster.waitFor(producer.send(List.of(7L, 100L)));
     restoredCursor = waitForBalance(survivingTable, 100).getCursor();
+    // The capture's last commit follows the restore point, and must not reach the table yet.
+    cluster.simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof MetadataUpdate));
     cluster.createBackup();
     cluster.store.setReachable(false);
     cluster.waitFor(producer.send(List.of(7L, 900L)));
     lostCursor = waitForBalance(survivingTable, 1000).getCursor();
 
-    cluster.restoreNodes();
+    cluster.stopNodes();
+ cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+ cluster.restoreNodes();
     producer = openProducer();
     for (long amount = 1; amount <= 10; amount++) {
       cluster.waitFor(producer.send(List.of(7L, 1L)));

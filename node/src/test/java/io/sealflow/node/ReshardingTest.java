@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.simulator.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -146,6 +147,27 @@ class ReshardingTest {
         () -> HourlyTotalsJob.pollBatch(third) == null && third.hasCaughtUp(), TIMEOUT);
     assertThatThrownBy(() -> readNumbers(ConsumerOptions.of("numbered").withCursor(cursor)))
         .hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  @Test
+  void clientThatLacksTheReshardingWaitsForTheLogsOfItsCursor() {
+    deployPipeline(SEALED);
+    SimulatedClient process = simulation.addClient();
+    SealflowClient laggingClient = cluster.connect(process);
+    ConsumerOptions options = ConsumerOptions.of("numbered");
+    waitFor(laggingClient.openConsumer(options)).close();
+    simulation.getNetwork().setFilter((_, receiver, _) -> receiver != process.getAddress());
+    reshard(3);
+    sendRound();
+    SinkConsumer first = waitFor(client.openConsumer(options));
+    assertNumbers(readNumbers(first), 1);
+
+    CompletableFuture<SinkConsumer> opening = laggingClient.openConsumer(options.withCursor(first.getCursor()));
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    sendRound();
+
+    assertNumbers(readNumbers(waitFor(opening)), 2);
   }
 
   @Test
