@@ -12,3 +12,11 @@ That first fix missed an operator who deletes the data directories, so the comma
 **Cost.** None.
 
 **Test.** `CredentialLifecycleTest.aRevocationFileThatOutlivesARestoreReachesAllNodes`.
+
+## A restore on other machines
+
+An independent model-run test, `restore-accepts-revoked-credential`, lost the cluster before its next restore point, and restored it on machines without that file.
+`credentials revoke` and `rotate --finish` now wait up to a minute for a restore point, and otherwise fail and say that the revocation is in effect but not archived.
+A restore may still fall back to an earlier point, so an administrator's `cluster status` also commits the revocations of its machine.
+
+**Cost.** The commands take one restore point longer, and fail while the archive is unreachable. **Test.** `RestoreTest.checkFencedCluster`.

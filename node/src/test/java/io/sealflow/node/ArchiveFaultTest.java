@@ -8,9 +8,11 @@ import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveKeys;
 import io.sealflow.protocol.archive.ArchiveMessages;
 import io.sealflow.protocol.archive.RestorePoint;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.ObjectStore.ObjectInfo;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedMount;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.SimulatedObjectStore;
@@ -190,6 +192,36 @@ class ArchiveFaultTest {
     assertThat(cluster.getStatus().restore().downloadingNodes()).isNotEmpty();
     assertThat(cluster.getStatus().restore().failures()).isEmpty();
     cluster.waitUntil(() -> cluster.getStatus().restore().downloadingNodes().isEmpty());
+  }
+
+  @Test
+  void restoreContinuesAndFinishesWithoutWorkerThatNeverStarts() {
+    ArchivedCluster large =
+        new ArchivedCluster(
+            41, each -> new AssembledCluster(each, new ClusterLayout(3, 3, 4).createNodes()));
+    HourlyTotalsJob job = large.nodes.deployJob();
+    job.produceHour();
+    job.sendHour();
+    large.createBackup();
+    ClusterMetadata metadata = large.nodes.getMetadata();
+    NodeSpec absentNode =
+        metadata.getNode(metadata.getShardPlacements().getFirst().nodes().getFirst()).spec();
+    large.startRestore();
+    large.simulation.getNodes().stream()
+        .filter(node -> node.getAddress() == absentNode.id())
+        .forEach(SimulatedNode::crash);
+    large.waitUntil(
+        () -> large.getStatus().restore().downloadingNodes().equals(List.of(absentNode.name())));
+
+    job.setClient(large.client);
+    job.resendLostEvents();
+    job.sealSentHours();
+    job.verifySinks();
+
+    large.waitFor(large.client.getAdminClient().setDraining(absentNode.name(), true));
+    large.waitUntil(() -> large.getStatus().restore().downloadingNodes().isEmpty());
+    large.waitUntil(
+        () -> large.store.listObjects(ArchiveKeys.RESTORE_POINTS + "000000-").isEmpty());
   }
 
   private List<SimulatedMount> startWithMounts() {

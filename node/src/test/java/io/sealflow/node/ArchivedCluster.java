@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.SealflowClient;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** Assembled nodes with an archive, and a client that follows their restores. */

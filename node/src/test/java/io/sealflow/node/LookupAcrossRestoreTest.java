@@ -1,15 +1,17 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.ConsumerException;
+import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.LookupAnswer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkTable;
+import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,10 +31,14 @@ class LookupAcrossRestoreTest {
       sinks: [{stream: balances, key: [card_id]}]
       """;
 
-  private final ArchivedCluster cluster = new ArchivedCluster(43, simulation -> new AssembledCluster(simulation, new ClusterLayout(3, 3, 3).createNodes()));
+  private final ArchivedCluster cluster =
+      new ArchivedCluster(
+          43,
+          simulation -> new AssembledCluster(simulation, new ClusterLayout(3, 3, 3).createNodes()));
   private SinkTable survivingTable;
   private Cursor restoredCursor;
   private Cursor lostCursor;
+  private Cursor laterCursor;
 
   @BeforeEach
   void restoreAndExtendLogs() {
@@ -42,15 +48,21 @@ class LookupAcrossRestoreTest {
     cluster.waitFor(producer.send(List.of(7L, 100L)));
     restoredCursor = waitForBalance(survivingTable, 100).getCursor();
     // The capture's last commit follows the restore point, and must not reach the table yet.
-    cluster.simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof MetadataUpdate));
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof MetadataUpdate));
     cluster.createBackup();
     cluster.store.setReachable(false);
+    SealflowClient laterClient = cluster.nodes.connect(cluster.simulation.addClient());
+    laterCursor =
+        cluster.waitFor(laterClient.openConsumer(ConsumerOptions.of("balances"))).getCursor();
     cluster.waitFor(producer.send(List.of(7L, 900L)));
     lostCursor = waitForBalance(survivingTable, 1000).getCursor();
 
     cluster.stopNodes();
- cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
- cluster.restoreNodes();
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.restoreNodes();
     producer = openProducer();
     for (long amount = 1; amount <= 10; amount++) {
       cluster.waitFor(producer.send(List.of(7L, 1L)));
@@ -77,6 +89,11 @@ class LookupAcrossRestoreTest {
   @Test
   void cursorWithinRestorePointIsAccepted() {
     waitForBalance(openTable().withCursor(restoredCursor), 110);
+  }
+
+  @Test
+  void cursorWithLostMetadataVersionAndRestoredOffsetsIsAccepted() {
+    waitForBalance(openTable().withCursor(laterCursor), 110);
   }
 
   private void assertRefusesLookup(SinkTable table) {

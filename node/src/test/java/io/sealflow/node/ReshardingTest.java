@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.simulator.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.wire.Message;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedDisk;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -162,7 +162,8 @@ class ReshardingTest {
     SinkConsumer first = waitFor(client.openConsumer(options));
     assertNumbers(readNumbers(first), 1);
 
-    CompletableFuture<SinkConsumer> opening = laggingClient.openConsumer(options.withCursor(first.getCursor()));
+    CompletableFuture<SinkConsumer> opening =
+        laggingClient.openConsumer(options.withCursor(first.getCursor()));
     simulation.runFor(Duration.ofSeconds(1));
     simulation.getNetwork().setFilter((_, _, _) -> true);
     sendRound();

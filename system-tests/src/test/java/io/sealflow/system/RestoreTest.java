@@ -70,8 +70,7 @@ class RestoreTest {
         assertThat(postNote(old, "0", 1).status()).isEqualTo(200);
         assertThat(postNote(old, "late", 0).status()).isEqualTo(200);
         assertThat(postNote(old, "removed", 1).status()).isEqualTo(200);
-        assertThat(execute(old, "cluster", "backup").error())
-            .contains("belongs to another cluster");
+        checkFencedCluster(old, restored);
         cluster.getNodes().forEach(node -> cluster.kill(node.id()));
 
         checkRestoredState(restored, earlyCursor, lateCursor, reader);
@@ -103,6 +102,29 @@ class RestoreTest {
         () -> execute(cluster, "get", "totals", 2).output().contains("\"total_cents\":20,"));
     assertThat(execute(cluster, "consume", "totals", "--credential", revokedCredential).error())
         .contains("revoked");
+  }
+
+  /** {@code old} confirms neither a backup nor a revocation, which needs one. */
+  private static void checkFencedCluster(Path old, Path restored) throws Exception {
+    assertThat(execute(old, "cluster", "backup").error()).contains("belongs to another cluster");
+    Path reader = old.resolve("later.pem");
+    run(old, "credentials", "--role=consumer", "--name=later", "--output", reader);
+    CommandResult revocation = execute(old, "credentials", "revoke", reader);
+    assertThat(revocation.status()).isNotZero();
+    assertThat(revocation.error()).contains("a restore would undo it");
+
+    Files.copy(
+        old.resolve("credentials/revocations"),
+        restored.resolve("credentials/revocations"),
+        StandardCopyOption.REPLACE_EXISTING);
+    Conditions.waitUntil(
+        "the restored cluster has the revocation",
+        () -> {
+          execute(restored, "cluster", "status");
+          return execute(restored, "cluster", "status", "--credential", reader)
+              .error()
+              .contains("revoked");
+        });
   }
 
   private static ClusterLayout createLayout(S3Server server) {

@@ -20,6 +20,7 @@ import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RestoredPosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Records the downloads and resends that follow a restore, and reports those that are missing. */
 final class RestoreTracker {
   private static final int MAX_NAMED_PRODUCER_COUNT = 8;
+  private static final Duration DRAIN_CHECK_PERIOD = Duration.ofSeconds(1);
 
   private record Download(int nodeId, NodeRole role) {}
 
@@ -50,6 +52,34 @@ final class RestoreTracker {
         (report, call) ->
             CallTransactions.commitAndReply(store, call, it -> recordDownload(report, it)));
     context.getProblems().addFinder(Problem.Kind.ARCHIVE, this::findProblems);
+    loop.scheduleRepeating(DRAIN_CHECK_PERIOD, () -> omitDrainedNodes(store));
+  }
+
+  /** A node that never starts would keep the restore unfinished, and the archive uncleaned. */
+  private void omitDrainedNodes(MetadataStore store) {
+    PendingDownloads pending = PendingDownloads.find(metadata);
+    List<Integer> nodeIds = pending == null ? List.of() : pending.getNodeIds();
+    for (int nodeId : nodeIds) {
+      if (requireNonNull(metadata.getNode(nodeId)).isDeparted()
+          && !metadata.hasReplicasOn(nodeId)) {
+        Transaction transaction = store.beginTransaction();
+        storeDownloads(
+            requireNonNull(pending)
+                .withoutNode(nodeId, NodeRole.INGEST)
+                .withoutNode(nodeId, NodeRole.WORKER),
+            transaction);
+        store.commit(transaction, _ -> {});
+        return;
+      }
+    }
+  }
+
+  private static void storeDownloads(PendingDownloads remaining, Transaction transaction) {
+    if (remaining.getNodeIds().isEmpty()) {
+      transaction.delete(PendingDownloads.KEY);
+    } else {
+      transaction.put(remaining);
+    }
   }
 
   @Nullable RestoreStatus findStatus(String archiveUrl) {
@@ -71,12 +101,7 @@ final class RestoreTracker {
           new Download(report.nodeId(), report.role()),
           new FailedAttempt(report, getIncarnation(report.nodeId()), loop.getMonotonicNanos()));
     } else if (pending != null) {
-      PendingDownloads remaining = pending.withoutNode(report.nodeId(), report.role());
-      if (remaining.getNodeIds().isEmpty()) {
-        transaction.delete(PendingDownloads.KEY);
-      } else {
-        transaction.put(remaining);
-      }
+      storeDownloads(pending.withoutNode(report.nodeId(), report.role()), transaction);
     }
     return new Done();
   }

@@ -5,6 +5,8 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ArchiveRequests.ConfirmResend;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.PendingDownloads;
@@ -48,10 +50,10 @@ public final class ResendTracker {
     context.getLoop().scheduleRepeating(PERIOD, this::deleteElapsedDelays);
   }
 
-  /** No producer can open before the ingest nodes have their logs. */
+  /** The timeouts start once enough ingest nodes have their logs for a producer to open. */
   private void deleteElapsedDelays() {
-    PendingDownloads downloads = PendingDownloads.find(metadata);
-    if (downloads != null && !downloads.ingestNodes().isEmpty()) {
+    if (PendingDownloads.find(metadata) != null
+        && countRestoredIngestNodes() < Replication.QUORUM) {
       return;
     }
     long nowNanos = context.getLoop().getMonotonicNanos();
@@ -70,6 +72,13 @@ public final class ResendTracker {
     if (!transaction.isEmpty()) {
       context.getStore().commit(transaction, _ -> {});
     }
+  }
+
+  private long countRestoredIngestNodes() {
+    return metadata.getNodes().stream()
+        .filter(node -> node.isEligibleFor(NodeRole.INGEST))
+        .filter(node -> !PendingDownloads.isPending(metadata, node.spec().id(), NodeRole.INGEST))
+        .count();
   }
 
   /** Only the session knows its writer's id. */

@@ -117,6 +117,14 @@ public final class ClusterMetadata {
     return getRecords(Kind.NODE, NodeRecord.class);
   }
 
+  /** Returns whether a shard or a retained segment has a replica on the node. */
+  public boolean hasReplicasOn(int nodeId) {
+    return getShardPlacements().stream().anyMatch(placement -> placement.nodes().contains(nodeId))
+        || getWrittenLogs().stream()
+            .flatMap(log -> log.segments().stream())
+            .anyMatch(segment -> segment.indexOfNode(nodeId) >= 0);
+  }
+
   public boolean isLive(int nodeId) {
     NodeRecord node = getNode(nodeId);
     return node != null && node.live();

@@ -1,0 +1,19 @@
+# A window closed before a joiner could resend
+
+Found by an independent model-run test, `restore-closes-window-without-joiner`. A producer had joined after the restore point. After the restore the older member repeated its seal, and the joiner, two seconds later, got `WINDOW_SEALED`.
+
+**Cause.** The restored cluster cannot know the joiner's name, and nothing else delayed a step.
+
+| Option | Result |
+|---|---|
+| Wait one timeout after the restore | It has passed when the operator starts the producers minutes later |
+| Wait until a timeout after the last member has resent | A restore without producers would never close what the point had already sealed |
+| Wait after the first opening of every name | Short sessions with new names would hold the windows for good |
+| **Wait after the restore, after the source's first opening, and after each member's** | Chosen. `JoinerDelay` is stored with the opening, so a change of leader only extends it |
+
+**Wrong guess: holding the steps is enough.** The simulated test passed, and the case still failed. A joining lease gets a floor at what the others have sealed, and the test's source had no timeout, so no floor.
+There is now no floor while a delay or a resend is pending.
+
+**Cost.** Windows close 10 s to 1 min after the last member has opened again. A joiner that comes later than that is still refused, with an error.
+
+**Test.** `JoinerAfterRestoreTest`, whose eight combinations failed before. `AutoSealAfterRestoreTest` had assumed that a source passes the restore within 5 s, and now waits for that.

@@ -1,0 +1,36 @@
+# Three ways in which the archive waited for ever
+
+Each was found by an independent model-run test.
+
+## A retry whose input was truncated
+
+`restore-points-stop-after-outage`: a point that merges small objects reads archived entries again, but truncation was held only beyond the previous point. A commit during an outage deleted the range, and `EntryCopier` retried it without end.
+
+Planning again was not enough by itself: a sink with a `retention` is truncated every second, so a slow store could lose that race each time. `PointWriter` now holds the ranges that it repeats.
+A copy without progress for 15 s, and with an attempt for each replica, fails the point. The next one is captured anew, after a backoff of up to 16 s, because a failed attempt leaves its objects until one succeeds.
+The leader's own writes are still repeated until they succeed, since they need nothing that can vanish.
+
+Test: `ArchiveFaultTest.sinkThatIsCommittedWhileItsObjectsAreMergedStopsNoBackup`.
+
+## A write that S3 never read
+
+`stalled-s3-upload-stops-restore-points`: no timeout of `HttpURLConnection` applies to a write.
+
+| Option | Result |
+|---|---|
+| The SDK's timeout for a whole call | Not built. It would fail every transfer on a link below about 70 KB/s for each connection, and it leaves a hung file system alone |
+| **Fail and interrupt any operation after 40 s without progress (`OperationPool`)** | Chosen. S3 runs on virtual threads, whose interruption closes the socket |
+
+One stalled request still delays the restore point by those 40 s. `SimulatedObjectStore` has such requests, some of which take effect after their failure.
+
+Test: `OperationPoolTest`, with a socket that nobody reads.
+
+## A failure that outlived its attempt
+
+`repeated-restore-fails-after-object-is-replaced`: the leader kept a node's report of a corrupt object until the download had finished, so each repeated command failed at once and stopped the download.
+A report now belongs to one start of its node, and fails the command only until the node's next attempt begins.
+
+Test: `ArchiveFaultTest.replacedObjectIsNotReportedDuringSlowDownload`.
+
+A worker that never started after a restore also kept the archive from being cleaned, even once it was drained. It now leaves the pending downloads when it has no replica.
+Test: `ArchiveFaultTest.restoreContinuesAndFinishesWithoutWorkerThatNeverStarts`.
