@@ -12,4 +12,4 @@ a UTC `window` over a local one, and an interval join between local days, where 
 | Refuse only where a transition moves a start across a bound | Chosen. Each message names an edit that gives the intended result |
 
 `LocalWindowRuleTest` compares the rule with `java.time` for five zones and 48 shifts each. Transitions before 1990 are ignored, because almost
-every zone has once left local mean time. The rule follows seal terms, so it does not see a local window of a time that is not sealed.
+every zone has once left local mean time. The rule at first followed only seal terms; [a later fix](bug-durations-over-local-days.md) covers the other times and durations.

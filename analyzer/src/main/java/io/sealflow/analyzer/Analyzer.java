@@ -59,12 +59,13 @@ public final class Analyzer {
     }
     Map<String, ComponentAnalysis> components = new LinkedHashMap<>();
     List<Diagnostic> diagnostics = new ArrayList<>();
+    LocalWindowFields localFields = new LocalWindowFields(pipeline, graph, streams);
     UniqueKeys keys = new UniqueKeys(pipeline, graph, seals);
     for (Component component : pipeline.components()) {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
       diagnostics.addAll(new DiagnosticRules(result, streams, keys, rules).findDiagnostics());
-      new LocalWindowRule(result, streams, rules).findError().ifPresent(diagnostics::add);
+      new LocalWindowRule(result, localFields, rules).findError().ifPresent(diagnostics::add);
     }
     return new Analysis(
         pipeline,

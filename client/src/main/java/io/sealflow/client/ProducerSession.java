@@ -101,7 +101,10 @@ final class ProducerSession {
         source.assignedField() == null
             ? null
             : new TimeAssigner(
-                source, TimeAssigner.createClock(loop, writer), state.eventTimes().maxTime());
+                source,
+                TimeAssigner.createClock(loop, writer),
+                state.eventTimes().maxTime(),
+                state.marks());
     retries = new RetryResolver(sentSource, options.isInputImmutable());
     assembler = new EntryAssembler(source, writer, state, retries, assigner);
     buffer =

@@ -13,9 +13,11 @@ import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Timestamps;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -62,6 +64,26 @@ class TimestampPrecisionTest {
           .setMicros(output.getField("exact"), row.getMicros(time))
           .emit();
     }
+  }
+
+  @Test
+  void assignedTimeThatWasDeployedInMillisecondsStaysValidInAnUpgrade() {
+    String text =
+        """
+        pipeline: upgraded
+        sources:
+          events: {fields: {id: int64, time: {type: timestamp, assigned: ingest, precision: ms}}}
+        sinks: [events]
+        """;
+    Bundle before =
+        Bundles.create(
+            new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.V4),
+            List.of(),
+            Map.of());
+
+    assertThat(
+            StoredPlans.read(Bundles.planBundle(before, RuleVersion.CURRENT)).topology().sources())
+        .isEqualTo(StoredPlans.read(before).topology().sources());
   }
 
   @Test

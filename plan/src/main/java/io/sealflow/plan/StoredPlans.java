@@ -3,6 +3,7 @@ package io.sealflow.plan;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sealflow.api.FieldType;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.TimestampDefaults;
@@ -14,7 +15,9 @@ import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.operators.StateHistory;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,11 +126,31 @@ public final class StoredPlans {
 
   /** Returns the timestamps that keep milliseconds, by whichever rules {@code bundle} is loaded. */
   public static Set<String> readMillisecondNames(Bundle bundle) {
-    if (bundle.plan() != null && !readRules(bundle).isAtLeast(RuleVersion.V4)) {
+    RuleVersion rules = bundle.plan() == null ? RuleVersion.CURRENT : readRules(bundle);
+    if (!rules.isAtLeast(RuleVersion.V4)) {
       return Set.of(TimestampDefaults.ALL_NAMES);
     }
     String names = bundle.options().get(MILLISECOND_NAMES);
-    return names == null ? Set.of() : Set.of(names.split(",", -1));
+    Set<String> allNames = new TreeSet<>(names == null ? List.of() : List.of(names.split(",", -1)));
+    if (rules == RuleVersion.V4) {
+      allNames.addAll(readAssignedMillisecondNames(bundle));
+    }
+    return allNames;
+  }
+
+  /** V5 accepts {@code precision: ms} for an assigned field only if it was deployed so. */
+  private static List<String> readAssignedMillisecondNames(Bundle bundle) {
+    return Arrays.stream(
+            MAPPER.convertValue(parsePlan(bundle).at("/topology/sources"), Source[].class))
+        .filter(source -> source.assignedField() != null)
+        .filter(
+            source ->
+                source.schema().getField(source.getAssignedIndex()).type() == FieldType.TIMESTAMP)
+        .map(
+            source ->
+                TimestampDefaults.formatFieldName(
+                    source.name(), Objects.requireNonNull(source.assignedField())))
+        .toList();
   }
 
   /**

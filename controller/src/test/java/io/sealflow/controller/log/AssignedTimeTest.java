@@ -28,7 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +196,45 @@ class AssignedTimeTest {
         .isEqualTo(ProducerException.Code.WINDOW_SEALED);
     assertThat(getSavedMicros().getFirst()).isEqualTo((sealedMillis + 5) * 1000);
     assertThat(getSavedMicros().getLast()).isEqualTo(sealedMillis * 1000);
+  }
+
+  /** The seals are ahead of the clock, or the clock passes them between two events. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void timesOfEachKeyAscendUnderSealsAheadAndSuccessors(long seed) {
+    Random random = new Random(seed);
+    boolean sealsKeys = seed % 2 == 0;
+    Producer producer = cluster.openProducer();
+    List<Long> keys = new ArrayList<>();
+    for (long id = 0; id < 60; id++) {
+      long key = random.nextInt(3);
+      long sealedMillis = getClockMillis() + random.nextInt(10_000);
+      switch (random.nextInt(12)) {
+        case 0 -> cluster.await(producer.seal(sealedMillis));
+        case 1 -> cluster.runFor(random.nextInt(4000));
+        case 2, 3 -> {
+          if (sealsKeys) {
+            cluster.await(producer.seal(List.of(createRange(key)), sealedMillis));
+          } else {
+            producer = cluster.openProducer();
+          }
+        }
+        default -> {}
+      }
+      cluster.await(producer.send(List.of(id, key)));
+      keys.add(sealsKeys ? key : 0);
+    }
+
+    List<Long> times = getSavedMicros();
+    assertThat(times).hasSameSizeAs(keys);
+    for (long key : Set.copyOf(keys)) {
+      assertThat(
+              IntStream.range(0, keys.size())
+                  .filter(index -> keys.get(index) == key)
+                  .mapToObj(times::get))
+          .isSorted()
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test

@@ -82,11 +82,7 @@ final class BufferedInput {
     members.forEach(member -> commonGate.retainAll(member.runner().getTask().gate()));
     Speculation speculation = first.runner().getSpeculation();
     boolean hasLanes = speculation == null && canUseLanes(members);
-    List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.keys());
-    // Inputs are merged at their coarsest precision, but each keeps the order of its exact times.
-    leadingOrder.keys().stream()
-        .filter(RowOrder.Key::isRounded)
-        .forEach(key -> keys.add(new RowOrder.Key(key.column(), key.descending())));
+    List<RowOrder.Key> keys = new ArrayList<>(leadingOrder.appendExactTimes().keys());
     if (hasLanes) {
       keys.addFirst(new RowOrder.Key(layout.getColumnCount(), false));
     }

@@ -116,7 +116,8 @@ public final class Expressions {
         : inner.append(step, expression.getOperands().getFirst().type());
   }
 
-  private static TimeMapping.@Nullable Step findStep(Expression expression) {
+  /** Returns the window or constant shift that {@code expression} applies to its first operand. */
+  public static TimeMapping.@Nullable Step findStep(Expression expression) {
     if (expression instanceof Window window) {
       StoredZone zone = window.zone();
       return zone == null

@@ -1,7 +1,9 @@
 package io.sealflow.model.load;
 
 import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expressions.Lineage;
 import io.sealflow.model.expression.NamedExpression;
@@ -137,7 +139,14 @@ final class SourceReader {
         .orElse(null);
   }
 
-  private static void checkAssignedField(
+  /** A field that was deployed in milliseconds cannot change its precision, so it stays valid. */
+  private boolean losesMicroseconds(Field field) {
+    return values.timestamps().rules().isAtLeast(RuleVersion.V5)
+        && field.type() == FieldType.TIMESTAMP
+        && values.timestamps().getType(name.text(), field.name()) != FieldType.TIMESTAMP;
+  }
+
+  private void checkAssignedField(
       Field field, Node.Mapping details, List<String> earlierNames, int fieldCount) {
     Node node = details.require("assigned");
     if (!node.asScalar("assigned").text().equals("ingest")) {
@@ -156,6 +165,10 @@ final class SourceReader {
       violation =
           "the assigned field '%s' is never null, and events may share its value; remove '%s'"
               .formatted(field.name(), field.optional() ? "optional" : "unique");
+    } else if (losesMicroseconds(field)) {
+      violation =
+          "the assigned field '%s' needs microseconds to keep the order of sending; remove 'precision'"
+              .formatted(field.name());
     }
     for (String key : List.of("unit", "time_zone", "path")) {
       if (violation == null && details.find(key) != null) {

@@ -40,6 +40,7 @@ class AssignedFieldTest {
           id: int64, t: {type: timestamp, assigned: ingest, optional: true}; remove 'optional'
           id: int64, t: {type: timestamp, assigned: ingest, unique: true};   remove 'unique'
           id: int64, t: {type: timestamp, assigned: ingest, unit: s};        remove 'unit'
+          id: int64, t: {type: timestamp, assigned: ingest, precision: ms};  remove 'precision'
           id: int64, t: {type: timestamp, assigned: ingest, path: a.b};      remove 'path'
           id: int64, s: &time {type: timestamp, assigned: ingest}, t: *time; only one such field
           """)

@@ -4,6 +4,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An order of rows. Ascending means nulls first, strings by UTF-8 bytes and float64 by IEEE total
@@ -19,6 +20,24 @@ public record RowOrder(List<Key> keys) {
     public Key(int column, boolean descending) {
       this(column, descending, false);
     }
+
+    public Key withColumn(int newColumn) {
+      return new Key(newColumn, descending, isRounded);
+    }
+  }
+
+  /**
+   * Returns the order within one input. Inputs are merged at their coarsest precision, but each
+   * breaks the remaining ties by its exact times.
+   */
+  public RowOrder appendExactTimes() {
+    return new RowOrder(
+        Stream.concat(
+                keys.stream(),
+                keys.stream()
+                    .filter(Key::isRounded)
+                    .map(key -> new Key(key.column, key.descending)))
+            .toList());
   }
 
   public int compare(Batch left, int leftRow, Batch right, int rightRow) {

@@ -3,6 +3,7 @@ package io.sealflow.operators.relational;
 import static io.sealflow.operators.relational.JoinOutput.LEFT;
 
 import io.sealflow.api.Schema;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SortKey;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.operators.keyed.OperatorContext;
@@ -36,19 +37,31 @@ final class SortedLatestRows {
         context.getOptions().orderBy().stream()
             .filter(key -> storedSchema.indexOf(key.field()) >= 0)
             .toList();
-    order = createOrder(keys, storedSchema.getNames());
-    projectedOrder = createOrder(keys, keys.stream().map(SortKey::field).toList());
+    order = createOrder(context, keys, storedSchema.getNames()).appendExactTimes();
+    projectedOrder =
+        new RowOrder(
+            IntStream.range(0, order.keys().size())
+                .mapToObj(index -> order.keys().get(index).withColumn(index))
+                .toList());
     leftOrder =
         context.getOptions().timeField() == null
             ? null
-            : createOrder(keys, context.getInputSchema(LEFT).getNames());
+            : createOrder(context, keys, context.getInputSchema(LEFT).getNames());
   }
 
-  private static RowOrder createOrder(List<SortKey> keys, List<String> fields) {
+  /** Before V5, the exact times were compared, although the input is not sorted by them. */
+  private static RowOrder createOrder(
+      OperatorContext context, List<SortKey> keys, List<String> fields) {
+    boolean roundsTimes = context.getOptions().rules().isAtLeast(RuleVersion.V5);
     return new RowOrder(
         keys.stream()
             .takeWhile(key -> fields.contains(key.field()))
-            .map(key -> new RowOrder.Key(fields.indexOf(key.field()), key.descending()))
+            .map(
+                key ->
+                    new RowOrder.Key(
+                        fields.indexOf(key.field()),
+                        key.descending(),
+                        roundsTimes && context.getSignature().hasMixedPrecisions(key.field())))
             .toList());
   }
 

@@ -2,6 +2,7 @@ package io.sealflow.operators.time;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.row.Rows;
@@ -26,10 +27,12 @@ public final class Generations {
   private final int generationWord;
   private final PartitionTable table;
   private final ExpirySweep sweep;
+  private final RuleVersion rules;
 
   /** Creates the table of {@code context}, whose gate does not have {@link #FIELD}. */
   public Generations(OperatorContext context, long timeoutMillis) {
     gate = context.getGate();
+    rules = context.getOptions().rules();
     times = EventTimes.of(context);
     StateLayout layout = new StateLayout();
     activity = new KeyActivity(layout, times.convertMillis(timeoutMillis));
@@ -61,13 +64,20 @@ public final class Generations {
     for (int row = 0; row < keys.rowCount(); row++) {
       long time = rowTimes[row];
       boolean isIdle =
-          isWriter ? activity.recordTime(slots, row, time) : activity.isIdle(slots, row, time);
+          isWriter ? activity.recordTime(slots, row, time) : isIdleForReader(slots, row, time);
       generations[row] = isIdle ? time : getGeneration(slots, row);
       if (isWriter) {
         slots.getWords(row)[slots.getOffset(row) + generationWord] = generations[row];
       }
     }
     return rows.appendColumn(() -> Column.of(FieldType.INT64, generations));
+  }
+
+  /** Before V5, a record at the greatest time was taken for the end of the stream. */
+  private boolean isIdleForReader(Slots slots, int row, long time) {
+    return rules.isAtLeast(RuleVersion.V5)
+        ? activity.isIdleForRecord(slots, row, time)
+        : activity.isIdle(slots, row, time);
   }
 
   private long getGeneration(Slots slots, int row) {

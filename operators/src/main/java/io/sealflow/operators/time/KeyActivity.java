@@ -22,10 +22,14 @@ public record KeyActivity(StateLayout.Flag hasRecord, int lastTimeWord, long tim
     return isNew || EventTimes.hasElapsed(lastTime, timeout, time);
   }
 
-  /** {@code Long.MAX_VALUE} is the end of the stream, at which every partition is idle. */
+  /** {@code time} is a sealed time. At {@code Long.MAX_VALUE}, the end, every partition is idle. */
   public boolean isIdle(Slots slots, int row, long time) {
+    return time == Long.MAX_VALUE || isIdleForRecord(slots, row, time);
+  }
+
+  /** {@code time} is that of a record, which may be {@code Long.MAX_VALUE}. */
+  boolean isIdleForRecord(Slots slots, int row, long time) {
     return !hasRecord.isSet(slots.getWords(row), slots.getOffset(row))
-        || time == Long.MAX_VALUE
         || EventTimes.hasElapsed(getLastTime(slots, row), timeout, time);
   }
 

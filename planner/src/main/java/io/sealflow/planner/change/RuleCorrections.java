@@ -71,8 +71,26 @@ public final class RuleCorrections {
       earlier.analysis().tables().stream()
           .filter(table -> dependsOnSteps(earlier.analysis(), table))
           .forEach(table -> names.add(table.sink()));
+      getTasks(after)
+          .filter(RuleCorrections::hasCorrectedJoinTimes)
+          .forEach(task -> names.add(task.getName()));
     }
     return names;
+  }
+
+  /**
+   * Before V5, a left record at the greatest time finds no state under a {@code ttl}, and a {@code
+   * latest} join prefers the exact time to a later key of an order of mixed precisions.
+   */
+  private static boolean hasCorrectedJoinTimes(Task task) {
+    if (!(task.component() instanceof Component.Join join)) {
+      return false;
+    }
+    return (join.signature().ttlMillis() > 0 && join.kind() != Component.JoinKind.INNER)
+        || (join.kind() == Component.JoinKind.LATEST
+            && task.orderBy().reversed().stream()
+                .skip(1)
+                .anyMatch(key -> join.signature().hasMixedPrecisions(key.field())));
   }
 
   /** Before V5, the last record of a table's key can depend on how the seals fall into steps. */
