@@ -33,3 +33,11 @@ The first registration in a cluster without such a record raises the level, as i
 
 CI failed `RollingUpgradeTest.nodesGoBackAfterRestoreWithNextRelease`. The test removed both producers of a source and left a window open. After 30 s that is rightly a problem of the status, so
 `cluster status --wait` succeeded only if three restarts took less. The test now seals that window. Its assertions are unchanged.
+
+## Two tests that the new level changed
+
+`DataDirectoryTest` used the directory version 7 as one of a later release. It now uses 8.
+
+`OppositeJoinOrderTest.restartedWriterKeepsTheUnmatchedRowsOfTheLogOnDisk` required that each restarted worker spills for one of two orders of sending. That was luck of the schedule: the writer's checkpoint
+held one side of the burst once a deployment took one more call. The test now causes that checkpoint earlier, and withholds the first side after the restart. So every worker must spill for both orders.
+A first attempt dropped the polls that open that side's streams, which also withheld the other side.

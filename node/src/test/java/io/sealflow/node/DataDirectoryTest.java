@@ -99,8 +99,8 @@ class DataDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "journal, format=7;cluster=abc;node=1;checksum=052221b0;",
-    "owner-abc-1, format=7;cluster=abc;node=1;checksum=052221b0;",
+    "journal, format=8;cluster=abc;node=1;checksum=4e46bf5b;",
+    "owner-abc-1, format=8;cluster=abc;node=1;checksum=4e46bf5b;",
     "owner-abc-1, format=6;cluster=abc;node=2;checksum=3ccff4c4;",
     "journal, format=4;cluster=abc;node=x;",
     "journal, xormat=7;cluster=abc;node=1;",
@@ -108,7 +108,7 @@ class DataDirectoryTest {
     "owner-abc-2, damaged",
     "journal, damaged",
     "owner-abc-2, format=6;cluster=abc;node=1;",
-    "owner-abc-1, format=7;cluster=abc;node=1;",
+    "owner-abc-1, format=8;cluster=abc;node=1;",
     "owner-abc-1, format=4;cluster=abc;node=2;"
   })
   void refusesAnIdentityThatMayBeForeignUnchanged(String otherFileName, String lines)

@@ -12,6 +12,9 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.feed.FeedMessages.Data;
+import io.sealflow.protocol.feed.FeedMessages.Poll;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNetwork;
 import io.sealflow.simulator.SimulatedNode;
@@ -93,15 +96,22 @@ class OppositeJoinOrderTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void restartedWriterKeepsTheUnmatchedRowsOfTheLogOnDisk(int restartCount) {
-    Set<SimulatedNode> spillingWorkers = new HashSet<>();
     for (List<String> sources : List.of(SOURCES, SOURCES.reversed())) {
+      Set<SimulatedNode> spillingWorkers = new HashSet<>();
       startCluster(sources);
+      // The first input causes a checkpoint, which must not contain one side of the burst.
+      sendRowOfAnotherKey(producers.getFirst());
+      simulation.runFor(Duration.ofMillis(200));
       producers.forEach(this::sendRows);
       simulation.runUntil(() -> hasReceivedPairs(PAIR_COUNT * 3 / 4), TIMEOUT);
       workers.forEach(SimulatedNode::crash);
+      withholdSource(sources.getFirst());
       workers.subList(0, restartCount).forEach(SimulatedNode::restart);
 
       for (int round = 0; round < 2500; round++) {
+        if (round == 200) {
+          setFilterWithoutOrder((_, _, _) -> true);
+        }
         simulation.runFor(Duration.ofMillis(10));
         hasReceivedPairs(PAIR_COUNT);
         workers.stream()
@@ -112,8 +122,8 @@ class OppositeJoinOrderTest {
       assertThat(pairs.size()).isEqualTo(PAIR_COUNT);
       assertThat(workers).noneMatch(worker -> hasFile(worker, "scratch-unmatched-.*"));
       assertThat(await(client.getAdminClient().getStatus()).alarms()).isEmpty();
+      assertThat(spillingWorkers).hasSize(restartCount);
     }
-    assertThat(spillingWorkers).hasSize(restartCount);
   }
 
   @Test
@@ -242,6 +252,22 @@ class OppositeJoinOrderTest {
                 !(message instanceof OrderReply) && filter.accepts(senderId, receiverId, message));
   }
 
+  /** Lets restarted workers read only the other source. */
+  private void withholdSource(String source) {
+    LogGroup group = new LogGroup(LogGroup.Kind.SOURCE, SOURCES.indexOf(source));
+    Set<String> withheldStreams = new HashSet<>();
+    setFilterWithoutOrder(
+        (senderId, receiverId, message) -> {
+          if (message instanceof Poll poll) {
+            poll.opens().stream()
+                .filter(open -> open.start().group().equals(group))
+                .forEach(open -> withheldStreams.add(senderId + "/" + open.streamId()));
+          }
+          return !(message instanceof Data data
+              && withheldStreams.contains(receiverId + "/" + data.streamId()));
+        });
+  }
+
   private boolean hasReceivedPairs(int pairCount) {
     for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
       for (int row = 0; row < batch.getRowCount(); row++) {
@@ -257,11 +283,13 @@ class OppositeJoinOrderTest {
   }
 
   private void sendRowsOfAnotherKey() {
-    for (Producer producer : producers) {
-      BatchBuilder rows = new BatchBuilder(producer.getSchema());
-      rows.addRow(List.of(1L, 0L));
-      await(producer.sendBatch(rows.build()));
-    }
+    producers.forEach(this::sendRowOfAnotherKey);
+  }
+
+  private void sendRowOfAnotherKey(Producer producer) {
+    BatchBuilder rows = new BatchBuilder(producer.getSchema());
+    rows.addRow(List.of(1L, 0L));
+    await(producer.sendBatch(rows.build()));
   }
 
   private void sendRows(Producer producer) {
