@@ -50,6 +50,9 @@ class RuleCorrectionsTest {
           V1 | '1d'       | type: map, select: {product: amount * -0.5}          | true
           V2 | '1d', '+06:00' | type: aggregate, by: [day], compute: {total: count(*)} | true
           V2 | '1d'       | type: aggregate, by: [day], compute: {total: count(*)} | false
+          V4 | '1d'       | "type: filter, where: 'regexp_like(text, ''V1|[Vv]isa'')'" | true
+          V4 | '1d'       | "type: filter, where: 'regexp_like(text, ''M1|[Vv]isa'')'" | false
+          V4 | '1d'       | type: map, select: {fee: 'CAST(amount AS decimal(9, 2))'} | false
           V4 | '1d', '+06:00' | type: aggregate, by: [day], compute: {total: count(*)} | false
           V4 | '1d'       | type: threshold, by: [day], when: count(*) > 1, select: {number: CAST(text AS int64)} | false
           """)

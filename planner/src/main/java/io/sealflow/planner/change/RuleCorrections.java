@@ -10,6 +10,7 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expressions;
+import io.sealflow.model.load.RegexpCaseFolding;
 import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Task;
@@ -74,8 +75,19 @@ public final class RuleCorrections {
       getTasks(after)
           .filter(RuleCorrections::hasCorrectedJoinTimes)
           .forEach(task -> names.add(task.getName()));
+      names.addAll(findCorrectedPatterns(pipeline, after.graph().getPipeline()));
     }
     return names;
+  }
+
+  /** Returns the sources and components with a regular expression that V5 rewrites. */
+  private static List<String> findCorrectedPatterns(Pipeline before, Pipeline after) {
+    Map<String, Object> values = describeValues(after);
+    values.entrySet().removeAll(describeValues(before).entrySet());
+    return values.entrySet().stream()
+        .filter(entry -> entry.getValue().toString().contains(RegexpCaseFolding.UNMERGED_BAR))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**
