@@ -1,6 +1,6 @@
-# Three ways in which the archive waited for ever
+# How the archive waited for ever
 
-Each was found by an independent model-run test.
+The first three faults were found by independent model-run tests.
 
 ## A retry whose input was truncated
 
@@ -34,3 +34,11 @@ Test: `ArchiveFaultTest.replacedObjectIsNotReportedDuringSlowDownload`.
 
 A worker that never started after a restore also kept the archive from being cleaned, even once it was drained. It now leaves the pending downloads when it has no replica.
 Test: `ArchiveFaultTest.restoreContinuesAndFinishesWithoutWorkerThatNeverStarts`.
+
+## Truncation never ran between two captures
+
+Found by the simulator (`--archive`, seed 165, one of 80). At a full journal, restore points follow each other without a gap, and a capture that waits for replicas takes a second. Truncation skipped its tick during a capture:
+41 ticks in a row, although only truncation could free the journal. A skipped round now runs before the next capture. Test: `ArchiveFaultTest.truncationRunsBetweenConsecutiveCaptures`.
+
+**Not fixed: seed 7002429,** which looks alike, and which this did not change. Nothing is stuck there. Its journals hold about 800 KB, and space returns only after a checkpoint, its upload, a restore point and a truncation,
+every 2 to 5 s. That passes less than the producers offer, so the backlog of an earlier fault grows, and no current window closes within 60 s.

@@ -11,6 +11,7 @@ import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.ObjectStore.ObjectInfo;
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedMount;
@@ -19,7 +20,9 @@ import io.sealflow.simulator.SimulatedObjectStore;
 import io.sealflow.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -172,6 +175,27 @@ class ArchiveFaultTest {
     assertThat(cluster.getStatus().restore().warnings()).isEmpty();
   }
 
+  /** As at a full journal, each capture takes long, and follows the previous point at once. */
+  @Test
+  void truncationRunsBetweenConsecutiveCaptures() {
+    HourlyTotalsJob job = cluster.nodes.deployJob();
+    store.setLatency(Duration.ZERO, Duration.ZERO);
+    Map<Long, Integer> queryCounts = new HashMap<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof ArchiveMessages.QueryEnds query)
+                    || queryCounts.merge(query.queryId(), 1, Integer::sum) > 24);
+    requestBackupsWithoutPause();
+    requestBackupsWithoutPause();
+    job.produceHour();
+
+    LogId log = new LogGroup(LogGroup.Kind.SOURCE, 0).getLog(0);
+    simulation.runUntil(
+        () -> cluster.nodes.getMetadata().getTruncationOffset(log) > 0, Duration.ofSeconds(40));
+  }
+
   @Test
   void replacedObjectIsNotReportedDuringSlowDownload() {
     HourlyTotalsJob job = cluster.nodes.deployJob();
@@ -222,6 +246,15 @@ class ArchiveFaultTest {
     large.waitUntil(() -> large.getStatus().restore().downloadingNodes().isEmpty());
     large.waitUntil(
         () -> large.store.listObjects(ArchiveKeys.RESTORE_POINTS + "000000-").isEmpty());
+  }
+
+  private void requestBackupsWithoutPause() {
+    var _ =
+        cluster
+            .client
+            .getAdminClient()
+            .createRestorePoint(ArchivedCluster.TIMEOUT)
+            .thenRun(this::requestBackupsWithoutPause);
   }
 
   private List<SimulatedMount> startWithMounts() {

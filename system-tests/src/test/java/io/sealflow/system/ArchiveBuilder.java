@@ -19,6 +19,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.metadata.BundleChunk;
 import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.MetadataRecord;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 final class ArchiveBuilder {
   private static final UploadId ID = new UploadId(0, 1, 1);
   private static final int INCREMENTS_PER_PAGE = 3;
+  private static final long NOW_MILLIS = CardEvents.START + 24 * CardEvents.HOUR;
 
   private final Archive archive;
   private final Bundle bundle;
@@ -57,7 +59,10 @@ final class ArchiveBuilder {
     Source source = topology.sources().get(sourceIndex);
     var writer =
         new EntryObjectWriter(
-            new LogGroup(LogGroup.Kind.SOURCE, sourceIndex), source.seal(), new WireWriter());
+            new LogGroup(LogGroup.Kind.SOURCE, sourceIndex),
+            source.seal(),
+            new WireWriter(),
+            NOW_MILLIS);
     for (Batch batch : batches) {
       byte[] bytes = BatchCodec.encode(Timestamps.convertPrecisions(source.schema(), batch));
       writer.addEntry(0, offset++, 0, new LogEntry.Events(0, 0, new long[0], new long[0], bytes));
@@ -89,7 +94,7 @@ final class ArchiveBuilder {
             CardEvents.START,
             clockMillis,
             HistoryPosition.UNKNOWN,
-            writeSnapshot(".0", List.of(deployment), closures),
+            writeSnapshot(".0", List.of(deployment, new ClusterIdentity(1)), closures),
             writeSnapshot(".1", chunks, List.of()),
             List.of(),
             Map.of(),
@@ -115,10 +120,12 @@ final class ArchiveBuilder {
               key,
               page.getLast().clockMillis(),
               objects.stream().mapToLong(EntryObject::minTimeMillis).min().orElse(Long.MAX_VALUE),
-              objects.stream().mapToLong(EntryObject::maxTimeMillis).max().orElse(Long.MIN_VALUE)));
+              objects.stream().mapToLong(EntryObject::maxTimeMillis).max().orElse(Long.MIN_VALUE),
+              List.of()));
       rest = rest.subList(INCREMENTS_PER_PAGE, rest.size());
     }
-    return new SourceHistory(source, pages, pages.size(), rest, maxMissingTimeMillis);
+    return new SourceHistory(
+        source, pages, pages.size(), rest, maxMissingTimeMillis, List.of(), Map.of());
   }
 
   private Blob writeSnapshot(

@@ -101,10 +101,25 @@ class BacktestTest {
 
     checkResults(
         runBacktest(PIPELINE, from, to),
-        event -> event.time() >= fromMillis && event.time() < START + 5 * HOUR);
+        event -> event.time() >= START + 3 * HOUR && event.time() < START + 5 * HOUR);
     checkResults(
         runBacktest(PIPELINE, from, to, "--seal-all"),
         event -> event.time() >= fromMillis && event.time() < toMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2026-01-01T02:00Z, 2",
+    "2026-01-01T02:00:00.001Z, 3",
+    "2026-01-01T01:59Z, 2",
+    "2025-12-31T23:30Z, 0"
+  })
+  void emitsOnlyTheWindowsThatAreCompleteAfterFrom(String from, int firstHour) throws IOException {
+    writeArchive();
+
+    checkResults(
+        runBacktest(PIPELINE, "--from=" + from),
+        event -> event.time() >= START + firstHour * HOUR && event.time() < START + 7 * HOUR);
   }
 
   @Test
@@ -219,7 +234,7 @@ class BacktestTest {
     checkFailure(runBacktest(PIPELINE), message);
     checkFailure(runBacktest(PIPELINE, "--from=2026-01-01T01:00:00Z"), message);
     checkResults(
-        runBacktest(PIPELINE, "--from=2026-01-01T01:00:00.001Z"),
+        runBacktest(PIPELINE, "--from=2026-01-01T01:00:00.001Z", "--seal-all"),
         event -> event.time() > START + HOUR);
     checkResults(runBacktest(PIPELINE, "--allow-missing"), _ -> true);
   }

@@ -6,6 +6,7 @@ import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveException;
 import io.sealflow.protocol.archive.EntryObject;
 import io.sealflow.protocol.archive.SourceHistory;
+import io.sealflow.protocol.archive.TimeRange;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.EncodedBatch;
@@ -71,6 +72,25 @@ final class ArchivedSource {
     return findTimeField(stored) != null;
   }
 
+  /**
+   * Returns the time up to which the selection omits events, in the time of the declared seal; null
+   * if it omits none before its start, or if that seal is on another time.
+   */
+  @Nullable Long findLastOmittedTime() {
+    long fromMillis = selection.fromMillis();
+    boolean hasEarlierEvents =
+        history.maxMissingTimeMillis() != SourceHistory.NO_MISSING_EVENT
+            || history.pages().stream().anyMatch(page -> page.minTimeMillis() < fromMillis)
+            || history.recent().stream()
+                .flatMap(increment -> increment.objects().stream())
+                .anyMatch(object -> object.minTimeMillis() < fromMillis);
+    return fromMillis != SealMap.OPEN
+            && hasEarlierEvents
+            && Objects.equals(findTimeField(stored), findTimeField(declared))
+        ? fromMillis - 1
+        : null;
+  }
+
   /** Returns the next increment, or null after the last. May wait for a page of {@code archive}. */
   SourceHistory.@Nullable Increment peekIncrement(Archive archive) {
     while (increments.isEmpty() && !unreadPages.isEmpty()) {
@@ -86,7 +106,7 @@ final class ArchivedSource {
 
   /** Removes the result of {@link #peekIncrement}. */
   SourceHistory.Increment removeIncrement() {
-    return increments.remove();
+    return history.replaceMissingObjects(increments.remove());
   }
 
   boolean needsObject(EntryObject object) {
@@ -167,10 +187,13 @@ final class ArchivedSource {
   }
 
   private void checkCompleteness() {
-    long missingMillis = history.maxMissingTimeMillis();
-    if (missingMillis == SourceHistory.NO_MISSING_EVENT
-        || missingMillis < selection.fromMillis()
-        || selection.allowsMissingEvents()) {
+    long missingMillis =
+        history.getMissingTimes().stream()
+            .filter(range -> selection.overlapsTimes(range.minMillis(), range.maxMillis()))
+            .mapToLong(TimeRange::maxMillis)
+            .max()
+            .orElse(SourceHistory.NO_MISSING_EVENT);
+    if (missingMillis == SourceHistory.NO_MISSING_EVENT || selection.allowsMissingEvents()) {
       return;
     }
     boolean hasBound = missingMillis != Long.MAX_VALUE;
@@ -182,7 +205,17 @@ final class ArchivedSource {
                 stored.retentionMillis() == 0
                     ? "the deployed source has no 'retention'"
                     : "its 'retention' decides how long they are kept",
-                hasBound ? "a --from after that time, or " : ""));
+                hasBound ? "a --from after that time, " + describeEarlierEnd() + "or " : ""));
+  }
+
+  /** Names a {@code --to} that excludes all missing events, if they lie after the start. */
+  private String describeEarlierEnd() {
+    return history.getMissingTimes().stream()
+        .filter(range -> range.maxMillis() >= selection.fromMillis())
+        .findFirst()
+        .filter(range -> range.minMillis() > selection.fromMillis())
+        .map(range -> "a --to of at most " + Instant.ofEpochMilli(range.minMillis()) + ", ")
+        .orElse("");
   }
 
   private static @Nullable String findTimeField(Source source) {

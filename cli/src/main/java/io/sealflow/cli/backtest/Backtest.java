@@ -3,6 +3,10 @@ package io.sealflow.cli.backtest;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.engine.parallel.ParallelPipeline;
 import io.sealflow.node.TemporaryDirectory;
+import io.sealflow.plan.StoredPlans;
+import io.sealflow.planner.Bundles;
+import io.sealflow.planner.change.ChangeAnalyzer;
+import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
@@ -16,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -42,11 +48,15 @@ public final class Backtest {
     this.progress = progress;
     archive = new Archive(store);
     ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
-    compiled = new PipelineCompiler().compile(archived.inheritRules(bundle));
+    Bundle inherited = archived.inheritRules(bundle);
     sources =
-        getTopology().sources().stream()
+        StoredPlans.read(inherited).topology().sources().stream()
             .map(source -> archived.openSource(source, selection))
             .toList();
+    compiled =
+        selection.sealsAll()
+            ? new PipelineCompiler().compile(inherited)
+            : compileCompleteWindows(inherited);
     if (selection.hasTimeRange()) {
       reportUntimedSources();
     }
@@ -82,6 +92,28 @@ public final class Backtest {
       sources.forEach(this::reportOpenRegion);
       return recordCounts;
     }
+  }
+
+  /** Components start at {@code --from} as they do when a replacement resets them. */
+  private CompiledPipeline compileCompleteWindows(Bundle bundle) {
+    Map<String, Long> lastOmittedTimes = new TreeMap<>();
+    for (ArchivedSource source : sources) {
+      Long time = source.findLastOmittedTime();
+      if (time != null) {
+        lastOmittedTimes.put(source.getName(), time);
+      }
+    }
+    if (lastOmittedTimes.isEmpty()) {
+      return new PipelineCompiler().compile(bundle);
+    }
+    progress.println("Windows that begin before --from are omitted, unless you pass --seal-all");
+    ChangeReport report =
+        ChangeAnalyzer.analyze(
+            new ChangeAnalyzer.Running(bundle, Map.of(), Map.of()),
+            bundle,
+            Set.of(),
+            Bundles.analyze(bundle).components().keySet());
+    return new PipelineCompiler().compile(report.bundle()).startAfter(lastOmittedTimes);
   }
 
   private void reportUntimedSources() {

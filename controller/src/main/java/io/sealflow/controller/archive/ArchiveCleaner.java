@@ -54,6 +54,9 @@ final class ArchiveCleaner {
         history.recent().stream()
             .flatMap(increment -> increment.objects().stream())
             .forEach(object -> namedKeys.add(object.key()));
+        history.replacements().values().stream()
+            .flatMap(List::stream)
+            .forEach(object -> namedKeys.add(object.key()));
       }
     }
   }

@@ -70,6 +70,7 @@ final class Archiver implements TruncationHold {
   /** The attempts since the latest point that have failed after their capture. */
   private int failedWriteCount;
 
+  private @Nullable Runnable deferredRound;
   private boolean hasAttemptFailed;
   private boolean isCapturing;
   private boolean isCleaning;
@@ -121,6 +122,11 @@ final class Archiver implements TruncationHold {
   }
 
   @Override
+  public void runAfterPause(Runnable action) {
+    deferredRound = action;
+  }
+
+  @Override
   public boolean shouldDelaySwitch() {
     return switchDelay.shouldDelaySwitch();
   }
@@ -164,6 +170,10 @@ final class Archiver implements TruncationHold {
               failedWriteCount = failure == null ? 0 : failedWriteCount + (writer == null ? 0 : 1);
               writer = null;
               nextCheckpoints.clear();
+              if (deferredRound != null) {
+                context.getLoop().execute(deferredRound);
+                deferredRound = null;
+              }
             });
   }
 

@@ -7,11 +7,15 @@ import io.sealflow.protocol.archive.SourceHistory;
 import io.sealflow.protocol.archive.SourceHistory.Increment;
 import io.sealflow.protocol.archive.SourceHistory.Page;
 import io.sealflow.protocol.archive.SourceHistory.PageRef;
+import io.sealflow.protocol.archive.TimeRange;
 import io.sealflow.protocol.archive.UploadId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Continues a {@link SourceHistory}: adds increments, closes pages and expires them. */
 final class HistoryWriter {
@@ -23,14 +27,55 @@ final class HistoryWriter {
 
   private HistoryWriter() {}
 
-  /** Returns {@code history} with events up to {@code maxTimeMillis} recorded as missing. */
-  static SourceHistory addMissingEvents(SourceHistory history, long maxTimeMillis) {
+  /** Returns {@code history} with the events in {@code times} recorded as missing. */
+  static SourceHistory addMissingEvents(SourceHistory history, List<TimeRange> times) {
     return new SourceHistory(
         history.source(),
         history.pages(),
         history.pageNumber(),
         history.recent(),
-        Math.max(history.maxMissingTimeMillis(), maxTimeMillis));
+        times.stream()
+            .mapToLong(TimeRange::maxMillis)
+            .reduce(history.maxMissingTimeMillis(), Math::max),
+        TimeRange.mergeRanges(Stream.concat(history.getMissingTimes().stream(), times.stream())),
+        history.replacements());
+  }
+
+  /** Returns {@code history} with {@code copies} instead of the object {@code missingKey}. */
+  static SourceHistory addReplacement(
+      SourceHistory history, String missingKey, List<EntryObject> copies) {
+    Map<String, List<EntryObject>> replacements = new TreeMap<>(history.replacements());
+    replacements.put(missingKey, copies);
+    return new SourceHistory(
+        history.source(),
+        history.pages(),
+        history.pageNumber(),
+        history.recent(),
+        history.maxMissingTimeMillis(),
+        history.missingTimes(),
+        replacements);
+  }
+
+  /** Returns {@code history} with other pages, and without the replacements of dropped ones. */
+  private static SourceHistory replacePages(
+      SourceHistory history, List<PageRef> pages, long pageNumber, List<Increment> recent) {
+    Map<String, List<EntryObject>> replacements = new TreeMap<>(history.replacements());
+    replacements
+        .keySet()
+        .removeIf(
+            key ->
+                !key.startsWith(history.getOpenPrefix())
+                    && pages.stream()
+                        .noneMatch(
+                            page -> key.startsWith(ArchiveKeys.getEventsPrefix(page.key()))));
+    return new SourceHistory(
+        history.source(),
+        pages,
+        pageNumber,
+        recent,
+        history.maxMissingTimeMillis(),
+        history.missingTimes(),
+        replacements);
   }
 
   /** Writes the page that {@code increment} fills, if it does, under {@code id}. */
@@ -41,10 +86,12 @@ final class HistoryWriter {
       Increment increment,
       long retentionMillis) {
     List<PageRef> pages = new ArrayList<>(history.pages());
-    long maxMissingMillis = history.maxMissingTimeMillis();
+    SourceHistory expired = history;
     while (!pages.isEmpty()
         && increment.clockMillis() - pages.getFirst().clockMillis() > retentionMillis) {
-      maxMissingMillis = Math.max(maxMissingMillis, pages.removeFirst().maxTimeMillis());
+      PageRef page = pages.removeFirst();
+      expired =
+          addMissingEvents(expired, TimeRange.expandCover(page.times(), page.maxTimeMillis()));
     }
     List<Increment> recent = new ArrayList<>(history.recent());
     if (!increment.objects().isEmpty()
@@ -54,8 +101,7 @@ final class HistoryWriter {
     }
     if (!isPageFull(recent, pages.size(), increment.clockMillis(), retentionMillis)) {
       return CompletableFuture.completedFuture(
-          new SourceHistory(
-              history.source(), pages, history.pageNumber(), recent, maxMissingMillis));
+          replacePages(expired, pages, history.pageNumber(), recent));
     }
     String key = ArchiveKeys.getPageKey(history.source(), history.pageNumber(), id);
     List<EntryObject> objects = recent.stream().flatMap(it -> it.objects().stream()).toList();
@@ -64,10 +110,10 @@ final class HistoryWriter {
             key,
             recent.getLast().clockMillis(),
             objects.stream().mapToLong(EntryObject::minTimeMillis).min().orElse(Long.MAX_VALUE),
-            objects.stream().mapToLong(EntryObject::maxTimeMillis).max().orElse(Long.MIN_VALUE)));
-    var next =
-        new SourceHistory(
-            history.source(), pages, history.pageNumber() + 1, List.of(), maxMissingMillis);
+            objects.stream().mapToLong(EntryObject::maxTimeMillis).max().orElse(Long.MIN_VALUE),
+            TimeRange.mergeRanges(
+                objects.stream().flatMap(object -> object.getTimeCover().stream()))));
+    var next = replacePages(expired, pages, history.pageNumber() + 1, List.of());
     return archive.writeRecord(key, Page.class, new Page(recent)).thenApply(_ -> next);
   }
 

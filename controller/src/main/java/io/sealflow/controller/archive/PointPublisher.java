@@ -2,6 +2,7 @@ package io.sealflow.controller.archive;
 
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveException;
+import io.sealflow.protocol.archive.EntryObject;
 import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.archive.SourceHistory;
@@ -43,11 +44,12 @@ final class PointPublisher {
    * it sees each one whose publication has succeeded.
    */
   CompletableFuture<Void> publishPoint(RestorePoint point, @Nullable RestorePoint previous) {
-    Stream<String> newPageKeys =
+    Stream<String> historyKeys =
         point.sources().stream()
-            .filter(history -> hasNewPage(history, previous))
-            .map(history -> history.pages().getLast().key());
-    return requireObjects(Stream.concat(point.streamRestoredKeys(), newPageKeys).toList())
+            .flatMap(
+                history ->
+                    streamNewKeys(history, PointWriter.getHistory(previous, history.source())));
+    return requireObjects(Stream.concat(point.streamRestoredKeys(), historyKeys).toList())
         .thenCompose(
             _ ->
                 Futures.retryUntilDone(
@@ -57,8 +59,16 @@ final class PointPublisher {
         .thenCompose(_ -> requireObjects(List.of(point.getKey())));
   }
 
-  private static boolean hasNewPage(SourceHistory history, @Nullable RestorePoint previous) {
-    return history.pageNumber() > PointWriter.getHistory(previous, history.source()).pageNumber();
+  /** Returns the keys of the objects that only backtests read, and that {@code earlier} lacks. */
+  private static Stream<String> streamNewKeys(SourceHistory history, SourceHistory earlier) {
+    Stream<String> copyKeys =
+        history.replacements().entrySet().stream()
+            .filter(entry -> !earlier.replacements().containsKey(entry.getKey()))
+            .flatMap(entry -> entry.getValue().stream())
+            .map(EntryObject::key);
+    return history.pageNumber() > earlier.pageNumber()
+        ? Stream.concat(copyKeys, Stream.of(history.pages().getLast().key()))
+        : copyKeys;
   }
 
   /** Also requires that this cluster still owns the archive. */

@@ -11,6 +11,7 @@ import io.sealflow.protocol.archive.Futures;
 import io.sealflow.protocol.archive.RestorePoint;
 import io.sealflow.protocol.archive.SourceHistory;
 import io.sealflow.protocol.archive.SourceHistory.Increment;
+import io.sealflow.protocol.archive.TimeRange;
 import io.sealflow.protocol.archive.UploadId;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
@@ -26,6 +27,7 @@ import io.sealflow.protocol.metadata.MetadataScope;
 import io.sealflow.protocol.metadata.MetadataSnapshot;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Truncation;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
@@ -40,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the objects of one restore point, apart from its manifest. */
@@ -189,10 +192,16 @@ final class PointWriter {
     List<EntryObject> objects = new ArrayList<>(plan.keptObjects());
     objectsByGroup.put(group, objects);
     String keyPrefix = isSource ? histories.get(group.index()).getOpenPrefix() : ArchiveKeys.LOGS;
-    for (EntryObject.Range range : plan.repeatedRanges()) {
-      repeatedOffsets.put(group.getLog(range.logIndex()), range.fromOffset());
-    }
-    return copyRanges(group, ArchiveKeys.LOGS, plan.repeatedRanges())
+    List<EntryObject> missingEvents = isSource ? findMissingEvents(group) : List.of();
+    Stream.concat(
+            plan.repeatedRanges().stream(),
+            missingEvents.stream().flatMap(object -> getRetainedRanges(object).stream()))
+        .forEach(
+            range ->
+                repeatedOffsets.merge(
+                    group.getLog(range.logIndex()), range.fromOffset(), Math::min));
+    return Futures.runForEach(missingEvents.iterator(), 1, this::replaceEvents)
+        .thenCompose(_ -> copyRanges(group, ArchiveKeys.LOGS, plan.repeatedRanges()))
         .whenComplete((_, _) -> repeatedOffsets.keySet().removeIf(log -> log.group().equals(group)))
         .thenAccept(objects::addAll)
         .thenCompose(_ -> copyRanges(group, keyPrefix, plan.newRanges()))
@@ -207,6 +216,46 @@ final class PointWriter {
             });
   }
 
+  /** Returns the missing objects of the previous point that the source's history names. */
+  private List<EntryObject> findMissingEvents(LogGroup group) {
+    return previous == null || archive.getFeatureLevel() < SourceHistory.REPLACEMENT_LEVEL
+        ? List.of()
+        : previous.entries().stream()
+            .filter(object -> object.group().equals(group) && missingKeys.contains(object.key()))
+            .filter(object -> !object.key().startsWith(ArchiveKeys.LOGS))
+            .toList();
+  }
+
+  /** A backtest needs each entry once, whereas the copies for a restore may overlap others. */
+  private CompletableFuture<Void> replaceEvents(EntryObject missing) {
+    int source = missing.group().index();
+    List<EntryObject.Range> ranges = getRetainedRanges(missing);
+    return copyRanges(missing.group(), ArchiveKeys.getPrefix(missing.key()), ranges)
+        .thenAccept(
+            copies -> {
+              SourceHistory history =
+                  HistoryWriter.addReplacement(histories.get(source), missing.key(), copies);
+              histories.set(
+                  source,
+                  ranges.equals(missing.ranges())
+                      ? history
+                      : HistoryWriter.addMissingEvents(history, missing.getTimeCover()));
+            });
+  }
+
+  private List<EntryObject.Range> getRetainedRanges(EntryObject object) {
+    Truncation truncation = state.metadata().getTruncation(object.group());
+    return object.ranges().stream()
+        .map(
+            range ->
+                new EntryObject.Range(
+                    range.logIndex(),
+                    Math.max(range.fromOffset(), truncation.getOffset(range.logIndex())),
+                    range.toOffset()))
+        .filter(range -> range.fromOffset() < range.toOffset())
+        .toList();
+  }
+
   private CompletableFuture<List<EntryObject>> copyRanges(
       LogGroup group, String keyPrefix, List<EntryObject.Range> ranges) {
     return new EntryCopier(context, uploads, group, keyPrefix, onFailure).copyRanges(ranges);
@@ -217,7 +266,8 @@ final class PointWriter {
     Source source = state.metadata().getVersions().topology().sources().get(index);
     SourceHistory history =
         plan.hasGap()
-            ? HistoryWriter.addMissingEvents(histories.get(index), findMaxTime(index, source))
+            ? HistoryWriter.addMissingEvents(
+                histories.get(index), TimeRange.expandCover(List.of(), findMaxTime(index, source)))
             : histories.get(index);
     return retryWrite(
             () ->

@@ -26,6 +26,9 @@ public interface TruncationHold {
     return false;
   }
 
+  /** Runs {@code action}, instead of an earlier one, between this pause and the next. */
+  default void runAfterPause(Runnable action) {}
+
   /** Returns whether a replacement or resharding must wait, so that this hold can advance. */
   default boolean shouldDelaySwitch() {
     return false;

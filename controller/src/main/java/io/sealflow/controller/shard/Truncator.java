@@ -82,7 +82,14 @@ public final class Truncator {
 
   private void onTick() {
     excessOffsetCount = Math.max(0, excessOffsetCount - OFFSETS_PER_PERIOD);
-    if (excessOffsetCount == 0 && !hold.get().isPaused()) {
+    runRound();
+  }
+
+  private void runRound() {
+    if (hold.get().isPaused()) {
+      // At a full journal, pauses follow each other so closely that no tick may fall between two.
+      hold.get().runAfterPause(this::runRound);
+    } else if (excessOffsetCount == 0) {
       advanceOffsets();
     }
   }

@@ -71,7 +71,8 @@ final class EntryUpload {
   private CompletableFuture<Void> uploadObject(
       int number, WireWriter buffer, CompletableFuture<Void> read) {
     buffer.setRevision(upload.archive().getFeatureLevel());
-    EntryObjectWriter writer = new EntryObjectWriter(task.group(), seal, buffer);
+    EntryObjectWriter writer =
+        new EntryObjectWriter(task.group(), seal, buffer, upload.loop().getWallClockMillis());
     return Futures.repeatWhile(
             () -> canAddEntry(writer),
             () -> upload.awaitNextSlice().thenRun(() -> readSlice(writer)))
