@@ -6,6 +6,8 @@ From the rules V5, the loader wraps such a cast in a `CASE` that overflows at th
 
 **A failed attempt** multiplied by the missing digits and divided again. Decimals overflow at 64 bits, not at 18 digits, so -1000.00 passed as `decimal(5, 2)`.
 
-**No automatic switch.** A deployment of 0.4.0 keeps its casts until it is replaced. They emit exact values, and a switch that an aggregate over such a cast refused would hold its sources.
+**The first fix broke upgrades.** It only kept the cast from starting a switch of rules. An independent test then showed that an unchanged `sum(CAST(x AS decimal(12, 2)))` counted as a new aggregate in every
+replacement: a resharding was refused, and a switch with another cause held the source. Ignoring the `CASE` in comparisons was rejected, because it also adds a failing operation and hides a copied key.
+Now the sources and components that 0.4.0 has deployed keep their unchecked casts, which emit exact values. `DeployedPrecisions` passes that on by name, as it does for timestamps.
 
-**Test.** Rows of `ExpressionTest.evaluatesEachRow`.
+**Tests.** Rows of `ExpressionTest.evaluatesEachRow`, and `CorrectedExpressionTest`.

@@ -12,6 +12,8 @@ Independent model-run tests found them. RE2/J 1.8 is its latest release, so each
 | A patched copy of the library | Deployments of the rules V4 need the fault to reproduce their output, so there would be two copies |
 | **The empty group only in a pattern that has both forms of one letter** | Chosen, from the rules V5 |
 
+An independent test found that the rewritten pattern named another aggregate, so an unchanged file lost its state or was refused. Snapshots and comparisons now use the written pattern (`CorrectedExpressionTest`).
+
 `RegexpCaseFoldingTest` compares 20,000 random patterns with `java.util.regex`.
 
 ## A range hung the analysis

@@ -9,7 +9,7 @@ import java.util.Set;
  * float64 to.
  *
  * @param millisecondNames sources and components whose default is milliseconds, and single fields
- *     as {@code source.field}
+ *     as {@code source.field}; also the results of {@link #formatUncheckedCastsName}
  */
 public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames) {
   /** The entry of {@code millisecondNames} for all sources and components. */
@@ -18,6 +18,18 @@ public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames)
   /** Returns the entry of {@code millisecondNames} for one field. */
   public static String formatFieldName(String owner, String field) {
     return owner + "." + field;
+  }
+
+  /** Returns the entry by which {@code owner} keeps casting to decimals of any precision. */
+  public static String formatUncheckedCastsName(String owner) {
+    return owner + ":casts";
+  }
+
+  /** Returns whether the casts of the source or component {@code owner} check their precision. */
+  public boolean hasCheckedCasts(String owner) {
+    return rules.isAtLeast(RuleVersion.V5)
+        && !millisecondNames.contains(formatUncheckedCastsName(ALL_NAMES))
+        && !millisecondNames.contains(formatUncheckedCastsName(owner));
   }
 
   /** Returns the type of the timestamps that the source or component {@code owner} parses. */

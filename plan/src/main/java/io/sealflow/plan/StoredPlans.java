@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class StoredPlans {
   /** A field that reads as null, 0 or false if it is absent can be added within a version. */
   public static final int FORMAT_VERSION = 1;
+
+  /** Finds each decimal type with fewer than 18 digits, whose casts V4 does not check. */
+  private static final Pattern NARROW_DECIMAL =
+      Pattern.compile("(?i)(decimal|numeric)\\s*\\((?!\\s*18\\b)");
 
   /** The option of a bundle that lists {@link TimestampDefaults#millisecondNames}. */
   public static final String MILLISECOND_NAMES = "millisecond_timestamps";
@@ -134,6 +139,9 @@ public final class StoredPlans {
     Set<String> allNames = new TreeSet<>(names == null ? List.of() : List.of(names.split(",", -1)));
     if (rules == RuleVersion.V4) {
       allNames.addAll(readAssignedMillisecondNames(bundle));
+      if (NARROW_DECIMAL.matcher(bundle.pipelineText()).find()) {
+        allNames.add(TimestampDefaults.formatUncheckedCastsName(TimestampDefaults.ALL_NAMES));
+      }
     }
     return allNames;
   }

@@ -4,6 +4,7 @@ import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.model.Position;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.ArithmeticOperator;
 import io.sealflow.model.expression.Expression.ComparisonOperator;
@@ -75,6 +76,8 @@ final class ExpressionResolver {
   /** The type of a timestamp that is parsed from text. */
   private final FieldType timeType;
 
+  private final boolean hasCheckedCasts;
+
   /** Whether a literal such as 0.015 is a decimal, because the expression involves another one. */
   private final boolean hasDecimalLiterals;
 
@@ -85,9 +88,11 @@ final class ExpressionResolver {
       Scope scope,
       ExpressionParser parser,
       FieldType timeType,
+      boolean hasCheckedCasts,
       boolean hasDecimalLiterals) {
     this.parser = parser;
     this.timeType = timeType;
+    this.hasCheckedCasts = hasCheckedCasts;
     this.rules = parser.getRules();
     this.text = text;
     this.scope = scope;
@@ -95,10 +100,20 @@ final class ExpressionResolver {
   }
 
   static Expression resolveText(
-      Node.Scalar text, Scope scope, ExpressionParser parser, FieldType timeType) {
+      Node.Scalar text,
+      Scope scope,
+      ExpressionParser parser,
+      TimestampDefaults defaults,
+      String owner) {
     SqlParser.ExpressionContext tree = parser.parseExpression(text);
     ExpressionResolver resolver =
-        new ExpressionResolver(text, scope, parser, timeType, involvesDecimal(tree, scope));
+        new ExpressionResolver(
+            text,
+            scope,
+            parser,
+            defaults.getType(owner),
+            defaults.hasCheckedCasts(owner),
+            involvesDecimal(tree, scope));
     Expression expression = resolver.resolveExpression(tree);
     resolver.checkSize(expression, 1);
     return resolver.excludeNegativeZero(expression);
@@ -385,9 +400,7 @@ final class ExpressionResolver {
           new Expression.Cast(
               cast.operand(), type.isTimestamp() ? timeType : type, rules == RuleVersion.V1);
     }
-    return type.isDecimal() && rules.isAtLeast(RuleVersion.V5)
-        ? DecimalRules.limitPrecision(result, name)
-        : result;
+    return type.isDecimal() && hasCheckedCasts ? DecimalRules.limitPrecision(result, name) : result;
   }
 
   private Expression resolveCall(SqlParser.CallContext tree) {
@@ -428,6 +441,7 @@ final class ExpressionResolver {
             Scope.createScalar(scope.schema(), scope.description()),
             parser,
             timeType,
+            hasCheckedCasts,
             hasDecimalLiterals);
     Expression filter =
         tree.filter == null

@@ -1,7 +1,12 @@
 package io.sealflow.model.load;
 
+import io.sealflow.model.expression.Expression;
+import io.sealflow.model.expression.Expression.Call;
+import io.sealflow.model.expression.Expression.Literal;
+import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.load.RegexpScan.Atom;
 import io.sealflow.model.load.RegexpScan.Range;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -10,14 +15,21 @@ import java.util.stream.IntStream;
 
 /** Avoids two faults of RE2/J 1.8 with letters that ignore their case. */
 public final class RegexpCaseFolding {
-  /** Separates alternatives like {@code |}, but keeps RE2/J from merging their first letters. */
-  public static final String UNMERGED_BAR = "|(?:)";
+  /**
+   * Separates alternatives like {@code |}, but keeps RE2/J from merging their first letters. Its
+   * flag has no effect, and tells it from what users write.
+   */
+  public static final String UNMERGED_BAR = "|(?U-U:)";
 
   /** RE2/J's tables lack these Cyrillic letters, so its search for their variants never ends. */
   static final Range UNFOLDABLE_RANGE = new Range(0x1C80, 0x1C88);
 
   /** RE2/J does not search a range that contains this one, because that has all variants. */
   private static final Range FOLDED_RANGE = new Range('A', 0x1044F);
+
+  private static final Set<ScalarFunction> REGEXP_FUNCTIONS =
+      Set.of(
+          ScalarFunction.REGEXP_LIKE, ScalarFunction.REGEXP_EXTRACT, ScalarFunction.REGEXP_REPLACE);
 
   private RegexpCaseFolding() {}
 
@@ -45,6 +57,20 @@ public final class RegexpCaseFolding {
       scan.getBarIndexes().reversed().forEach(bar -> separated.replace(bar, bar + 1, UNMERGED_BAR));
     }
     return separated.toString();
+  }
+
+  /**
+   * Returns {@code call} with the pattern that its user has written. That identifies stored
+   * aggregates and definitions under all rules.
+   */
+  public static Call restorePattern(Call call) {
+    if (!REGEXP_FUNCTIONS.contains(call.function())
+        || !(call.arguments().get(1) instanceof Literal(var type, String pattern))) {
+      return call;
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    arguments.set(1, new Literal(type, pattern.replace(UNMERGED_BAR, "|")));
+    return new Call(call.function(), arguments, call.type());
   }
 
   private static boolean hasBothFormsOfLetter(RegexpScan scan) {

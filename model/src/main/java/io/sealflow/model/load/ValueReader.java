@@ -268,7 +268,7 @@ record ValueReader(
         () -> {
           Node.Scalar text = section.require(key).asScalar(key);
           return TypeRules.coerce(
-              ExpressionResolver.resolveText(text, scope, parser, timestamps.getType(owner)),
+              ExpressionResolver.resolveText(text, scope, parser, timestamps, owner),
               FieldType.BOOL,
               "'" + key + "'",
               text.position());
@@ -293,7 +293,7 @@ record ValueReader(
                 new NamedExpression(
                     readFieldName(entry.key()),
                     ExpressionResolver.resolveText(
-                        entry.value().asScalar(name), scope, parser, timestamps.getType(owner))));
+                        entry.value().asScalar(name), scope, parser, timestamps, owner)));
     if (expression == null) {
       errors.markFieldInvalid(name);
     }

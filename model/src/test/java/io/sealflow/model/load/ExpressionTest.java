@@ -43,7 +43,8 @@ class ExpressionTest {
         new ExpressionResolver.Scope(
             SCHEMA, "the test", ExpressionResolver.Aggregates.UNORDERED, null),
         new ExpressionParser(rules, new ZoneReader(Map.of())),
-        new TimestampDefaults(rules, Set.of()).getType("test"));
+        new TimestampDefaults(rules, Set.of()),
+        "test");
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.sealflow.operators.aggregate;
 
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.ScalarFunction;
+import io.sealflow.model.load.RegexpCaseFolding;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -39,7 +40,9 @@ final class ExpressionText {
                   + window.sizeMillis()
                   + (window.zone() == null ? "" : "_" + window.zone().id()),
               expression);
-      case Expression.Call call -> formatCall(call.function().name(), removeZoneRules(call));
+      case Expression.Call call ->
+          formatCall(
+              call.function().name(), removeZoneRules(RegexpCaseFolding.restorePattern(call)));
       case Expression.Aggregate aggregate -> formatAggregate(aggregate);
     };
   }

@@ -8,6 +8,7 @@ import io.sealflow.model.Source;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expressions;
 import io.sealflow.model.expression.NamedExpression;
+import io.sealflow.model.load.RegexpCaseFolding;
 import io.sealflow.operators.EarlierDefinition;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayDeque;
@@ -341,6 +342,8 @@ final class Definitions {
           List.of(
               describeRecord(custom, Set.of("parameters"), describePart),
               Component.Custom.describeParameters(custom.parameters()));
+      case Expression.Call call ->
+          describeRecord(RegexpCaseFolding.restorePattern(call), Set.of(), describePart);
       case Record record -> describeRecord(record, Set.of(), describePart);
       case List<?> list -> list.stream().map(describePart).toList();
       default -> value;

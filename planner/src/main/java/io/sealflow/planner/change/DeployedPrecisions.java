@@ -15,7 +15,9 @@ import java.util.Set;
 
 /**
  * Lets a replacement keep the timestamps that were deployed in milliseconds, although its file
- * declares no precision. Their saved events and state have that unit.
+ * declares no precision. Their saved events and state have that unit. Likewise, deployed sources
+ * and components keep casts that do not check a decimal's precision, because a check would change
+ * their aggregates and keys.
  */
 public final class DeployedPrecisions {
   private DeployedPrecisions() {}
@@ -36,12 +38,18 @@ public final class DeployedPrecisions {
     names.removeIf(name -> !owners.contains(name) || deployed.getType(name) != FieldType.TIMESTAMP);
     names.addAll(StoredPlans.readMillisecondNames(bundle));
     if (names.containsAll(owners) || names.contains(TimestampDefaults.ALL_NAMES)) {
-      names = Set.of(TimestampDefaults.ALL_NAMES);
+      names = new HashSet<>(Set.of(TimestampDefaults.ALL_NAMES));
     } else {
       addMillisecondFields(
           sources.stream().filter(source -> owners.contains(source.name())).toList(),
           bundle,
           names);
+    }
+    if (rules.isAtLeast(RuleVersion.V5)) {
+      getOwnerNames(running).stream()
+          .filter(name -> owners.contains(name) && !deployed.hasCheckedCasts(name))
+          .map(TimestampDefaults::formatUncheckedCastsName)
+          .forEach(names::add);
     }
     return names.equals(StoredPlans.readMillisecondNames(bundle))
         ? bundle
