@@ -29,6 +29,9 @@ The switch of corrected rules waits for the highest level. With one level, that 
 back to 0.3.0. The stored level cannot tell this case: it is 0 also in a cluster that 0.4.0 has upgraded. The nodes' records can, because they name a release only from 0.4.0 on.
 The first registration in a cluster without such a record raises the level, as in a new cluster.
 
+A source that 0.4.0 already holds stays held at level 4, where no switch runs. An independent test noticed that the status then lost the problem `outdated_rules`. It now names `--finish` (`EarlierHoldTest`).
+Raising the level by itself there was rejected, because it would lock out old clients unasked.
+
 ## A test that needed a fast machine
 
 CI failed `RollingUpgradeTest.nodesGoBackAfterRestoreWithNextRelease`. The test removed both producers of a source and left a window open. After 30 s that is rightly a problem of the status, so

@@ -5,13 +5,16 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ControlException;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.UpgradeRequests.RaiseFeatureLevel;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Raises the cluster's feature level, which ends a rolling upgrade and cannot be undone. */
 public final class FeatureLevelService {
@@ -26,6 +29,15 @@ public final class FeatureLevelService {
         (request, call) ->
             CallTransactions.commitAndReply(
                 context.getStore(), call, transaction -> raiseLevel(request.level(), transaction)));
+    context.getProblems().addFinder(Problem.Kind.OUTDATED_RULES, this::describeEarlierHolds);
+  }
+
+  /** The switch of rules that ends a hold of an earlier release needs the highest level. */
+  private Stream<String> describeEarlierHolds() {
+    return isAtHighestLevel() || HeldSources.getHolds(metadata).isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            "New events of some sources are saved, but not processed, because the pipeline runs by the rules of an earlier release. Upgrade all nodes, and run 'sealflow cluster upgrade --finish'.");
   }
 
   /** Runs {@code task} once no node can go back to a release with fewer features than this one. */
