@@ -23,6 +23,9 @@ Each thread could retain half of the free heap, so three filled it before any wa
 
 The long callbacks of a process now share that half. One that still runs out of memory waits for the others to end before it judges the heap, and the watchdog survives the error.
 
+The first version failed 3 of 86 runs of its test on a busy machine. The watchdog's first long tick initialized `BigDecimal`, through `Duration.dividedBy`, and met the full heap there, which left that class unusable.
+It now uses integers, and initializes the rest before the first callback.
+
 **Cost.** A callback that allocates much garbage beside a runaway one can be aborted with it. Another thread of the process can still meet the full heap if the watchdog is late.
 
 Test: `SharedHeapTest`.

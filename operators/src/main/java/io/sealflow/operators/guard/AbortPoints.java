@@ -21,7 +21,7 @@ public final class AbortPoints {
   /** Such an expression cannot backtrack, and {@link String#split} does not even compile most. */
   private static final int MAX_LINEAR_REGEX_LENGTH = 2;
 
-  /** Only the watchdog's thread uses it. */
+  /** Only the watchdog uses it. */
   private static boolean isArmed;
 
   /** Text that polls as a regular expression reads it, since the JDK's loops do not. */

@@ -21,6 +21,16 @@ final class Watchdog {
   private static final List<Observer> OBSERVERS = new CopyOnWriteArrayList<>();
 
   static {
+    // Initializes what a tick needs. A class whose initializer meets a full heap stays unusable.
+    var unused =
+        describeGrowth(
+            HeapUsage.getAllocatedBytes(Thread.currentThread())
+                + HeapUsage.getFreeBytes()
+                + HeapUsage.getUsedBytes(),
+            1);
+    runTick();
+    AbortPoints.setArmed(true);
+    AbortPoints.setArmed(false);
     Thread.ofPlatform().name("callback-watchdog").daemon().start(Watchdog::runTicks);
   }
 
@@ -36,8 +46,6 @@ final class Watchdog {
   }
 
   private static void runTicks() {
-    // Loads the management classes now, because a callback can fill the heap faster than that.
-    var unused = HeapUsage.getAllocatedBytes(Thread.currentThread()) + HeapUsage.getFreeBytes();
     while (true) {
       LockSupport.parkNanos(TICK.toNanos());
       try {
@@ -57,6 +65,11 @@ final class Watchdog {
       hasAbort |= observer.abortReason != null;
     }
     AbortPoints.setArmed(hasAbort);
+  }
+
+  private static String describeGrowth(long limitBytes, long longCallbackCount) {
+    return "filled more than half of the free heap (%d MiB)%s"
+        .formatted(limitBytes >> 20, longCallbackCount > 1 ? " together with other callbacks" : "");
   }
 
   /** What the watchdog has seen of one thread's current callback. */
@@ -119,12 +132,9 @@ final class Watchdog {
       minUsedBytes = Math.min(minUsedBytes, usedBytes);
       if (usedBytes - minUsedBytes > maxGrowthBytes
           && allocatedBytes - startAllocatedBytes > maxGrowthBytes / longCallbackCount) {
-        return "filled more than half of the free heap (%d MiB)%s"
-            .formatted(
-                maxGrowthBytes >> 20,
-                longCallbackCount > 1 ? " together with other callbacks" : "");
+        return describeGrowth(maxGrowthBytes, longCallbackCount);
       }
-      return tickCount > timeout.dividedBy(TICK)
+      return tickCount > timeout.toMillis() / TICK.toMillis()
           ? "ran for more than %d ms".formatted(timeout.toMillis())
           : null;
     }
