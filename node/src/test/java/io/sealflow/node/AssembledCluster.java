@@ -7,6 +7,7 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CurrentRulesPlanner;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.memory.MemoryPool;
@@ -35,6 +36,7 @@ final class AssembledCluster {
   private final List<NodeSpec> nodes;
   private final Set<SimulatedNode> nodesWithoutBackup = new HashSet<>();
   private final Map<Integer, NodeAssembly> assemblies = new TreeMap<>();
+  private final Map<Integer, NodeSpec> changedSpecs = new TreeMap<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
   private boolean upgradesRules = true;
@@ -73,7 +75,7 @@ final class AssembledCluster {
               assemblies.put(
                   node.id(),
                   new NodeAssembly(
-                      context,
+                      applyChangedSpec(context),
                       new NodeAssembly.Configuration(
                           nodes,
                           consensus::createMember,
@@ -87,6 +89,21 @@ final class AssembledCluster {
                               : UpgradePlanner.NONE,
                           archives.apply(node)))));
     }
+  }
+
+  private NodeContext applyChangedSpec(NodeContext context) {
+    return new NodeContext(
+        changedSpecs.getOrDefault(context.node().id(), context.node()),
+        context.incarnation(),
+        context.loop(),
+        context.network(),
+        context.disk(),
+        context.metrics());
+  }
+
+  /** Takes effect at the next start of the node with that id. */
+  void changeSpec(NodeSpec spec) {
+    changedSpecs.put(spec.id(), spec);
   }
 
   /** Starts three nodes, each of which has every role. */

@@ -13,6 +13,8 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.archive.ArchiveConfiguration;
+import io.sealflow.protocol.archive.ArchiveMessages;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -21,6 +23,7 @@ import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.simulator.SimulatedObjectStore;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
@@ -65,15 +68,14 @@ class StoredStateFaultTest {
 
   private final List<WeakReference<StageEngine>> engines = new ArrayList<>();
   private final Simulation simulation = new Simulation(1);
-  private final SealflowClient client =
+  private final AssembledCluster cluster =
       new AssembledCluster(
-              simulation,
-              ClusterLayout.DEFAULT.createNodes(),
-              new WorkerSettings(
-                  MEMORY_BYTES, Duration.ofSeconds(1), 1 << 20, 1 << 10, RESERVE_BYTES),
-              JournalSettings.SMALL,
-              _ -> bundle -> traceEngines(new PipelineCompiler().compile(bundle)))
-          .connect(simulation.addClient());
+          simulation,
+          ClusterLayout.DEFAULT.createNodes(),
+          new WorkerSettings(MEMORY_BYTES, Duration.ofSeconds(1), 1 << 20, 1 << 10, RESERVE_BYTES),
+          JournalSettings.SMALL,
+          _ -> bundle -> traceEngines(new PipelineCompiler().compile(bundle)));
+  private final SealflowClient client = cluster.connect(simulation.addClient());
   private final List<SimulatedNode> workers =
       simulation.getNodes().stream()
           .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
@@ -173,6 +175,56 @@ class StoredStateFaultTest {
     workers.getLast().crash();
     sendIds(ID_COUNT + 10_000);
     assertTotal("unique_counts", ID_COUNT + 10_000);
+  }
+
+  @Test
+  void replicaWhoseRunsAPeerFindsCorruptReplacesThem() {
+    SimulatedNode worker = workers.getFirst();
+    corruptRuns(worker);
+    // The empty replica must try the corrupt checkpoint first.
+    simulation.getNetwork().cut(workers.get(1).getAddress(), workers.getLast().getAddress());
+    workers.getLast().getDisk().wipe();
+    workers.getLast().restart();
+
+    simulation.runUntil(() -> worker.getMetric(DOWNLOADS) > 0, TIMEOUT);
+
+    simulation.getNetwork().heal();
+    await(client.getAdminClient().waitUntilReplicated(TIMEOUT));
+    workers.get(1).crash();
+    sendIds(ID_COUNT + 5000);
+    assertTotal("unique_counts", ID_COUNT + 5000);
+  }
+
+  @Test
+  void replicaWhoseRunsAnUploadFindsCorruptReplacesThem() {
+    SimulatedObjectStore store = new SimulatedObjectStore(simulation);
+    cluster.setArchive(
+        new ArchiveConfiguration(store, ArchiveConfiguration.DEFAULT_PERIOD, 2, false));
+    store.setReachable(false);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+    SimulatedNode worker = workers.getFirst();
+    corruptRuns(worker);
+    // The other replicas get no upload.
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver == worker.getAddress()
+                    || message.getClass().getEnclosingClass() != ArchiveMessages.class
+                    || workers.stream().noneMatch(each -> each.getAddress() == receiver));
+    store.setReachable(true);
+
+    simulation.runUntil(() -> worker.getMetric(DOWNLOADS) > 0, TIMEOUT);
+
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    await(client.getAdminClient().createRestorePoint(TIMEOUT));
+  }
+
+  private static void corruptRuns(SimulatedNode worker) {
+    worker.getDisk().getFileSizes().keySet().stream()
+        .filter(path -> path.contains("/sorted-"))
+        .forEach(path -> worker.getDisk().corrupt(path, 20));
   }
 
   @Test

@@ -205,13 +205,17 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   public CompletableFuture<ArchivedCheckpoint> uploadCheckpoint(
       UploadContext upload, ArchiveMessages.CheckpointTask task) {
     ShardId id = new ShardId(task.stage(), task.shard());
-    ShardReport report =
-        getReports()
-            .filter(each -> each.getContext().id().equals(id))
+    ShardHost host =
+        shards.getHosts().stream()
+            .filter(each -> each.getReport().getContext().id().equals(id))
             .findFirst()
             .orElseThrow(() -> new ArchiveException("it does not run " + id.getDirectoryName()));
     return CheckpointUpload.uploadCheckpoint(
-        upload, report.getContext(), report.getStore(), task.archivedFiles());
+        upload,
+        host.getReport().getContext(),
+        host.getStore(),
+        host.getTransfer(),
+        task.archivedFiles());
   }
 
   /** Writes an archived checkpoint to the disk, while this role awaits its download. */

@@ -1,6 +1,7 @@
 package io.sealflow.controller.cluster;
 
 import static io.sealflow.protocol.id.Replication.QUORUM;
+import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.controller.agent.StatusRedaction;
 import io.sealflow.controller.leader.CallTransactions;
@@ -22,8 +23,10 @@ import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -64,6 +67,7 @@ public final class StatusService {
         Problem.Kind.SHARD_STOPPED,
         () -> shardReports.getAlarms().stream().map(StatusService::describeAlarm));
     problems.addFinder(Problem.Kind.STALL, this::describeMissingQuorum);
+    problems.addFinder(Problem.Kind.SHARED_PROCESS, this::describeSharedProcesses);
     problems.startServing(context);
   }
 
@@ -82,6 +86,34 @@ public final class StatusService {
                 node ->
                     node.name()
                         + " has never joined. Start it, or remove it from the cluster file."));
+  }
+
+  /** A fourth replica, which a move has added, may share a process. */
+  private Stream<String> describeSharedProcesses() {
+    if (ClusterIdentity.getFeatureLevel(metadata) < Problem.SHARED_PROCESS_LEVEL) {
+      return Stream.empty();
+    }
+    return Stream.concat(
+            metadata.getShardPlacements().stream().map(ShardPlacement::nodes), streamSegmentNodes())
+        .distinct()
+        .map(nodeIds -> nodeIds.stream().map(metadata::getNode).filter(Objects::nonNull).toList())
+        .filter(nodes -> NodeRecord.countProcesses(nodes) < REPLICA_COUNT)
+        .flatMap(
+            nodes -> {
+              List<String> processes = nodes.stream().map(node -> node.spec().process()).toList();
+              return processes.stream().filter(name -> Collections.frequency(processes, name) > 1);
+            })
+        .distinct()
+        .sorted()
+        .map(
+            "The process %s holds several replicas of the same data. They move by themselves if three processes of their role are live; otherwise start or add one."
+                ::formatted);
+  }
+
+  private Stream<List<Integer>> streamSegmentNodes() {
+    return metadata.getWrittenLogs().stream()
+        .flatMap(log -> log.segments().stream())
+        .map(WrittenLog.Segment::getNodeIds);
   }
 
   private boolean isController(NodeRecord node) {
@@ -108,11 +140,7 @@ public final class StatusService {
     List<ShardPlacement> placements = metadata.getShardPlacements();
     Map<Integer, Integer> shardCounts =
         countByNode(placements.stream().map(ShardPlacement::getStoringNodes));
-    Map<Integer, Integer> segmentCounts =
-        countByNode(
-            metadata.getWrittenLogs().stream()
-                .flatMap(log -> log.segments().stream())
-                .map(WrittenLog.Segment::getNodeIds));
+    Map<Integer, Integer> segmentCounts = countByNode(streamSegmentNodes());
     List<ClusterStatus.Node> nodes = new ArrayList<>();
     for (NodeRecord node : metadata.getNodes()) {
       int nodeId = node.spec().id();

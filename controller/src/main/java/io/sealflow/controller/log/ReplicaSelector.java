@@ -158,15 +158,23 @@ final class ReplicaSelector {
     return Set.copyOf(getZones(nodeIds)).size();
   }
 
-  /** Returns up to three of {@code replicas}, in as many zones as possible. */
+  int countProcesses(Collection<Integer> nodeIds) {
+    return NodeRecord.countProcesses(nodeIds.stream().map(this::getNode).toList());
+  }
+
+  /**
+   * Returns up to three of {@code replicas}, in distinct processes and as many zones as possible.
+   */
   List<Replica> selectAcrossZones(List<Replica> replicas) {
     Map<String, Replica> firstByZone = new LinkedHashMap<>();
     replicas.forEach(
         replica -> firstByZone.putIfAbsent(getNode(replica.nodeId()).spec().zone(), replica));
-    return Stream.concat(firstByZone.values().stream(), replicas.stream())
-        .distinct()
-        .limit(REPLICA_COUNT)
-        .toList();
+    Map<String, Replica> firstByProcess = new LinkedHashMap<>();
+    Stream.concat(firstByZone.values().stream(), replicas.stream())
+        .forEach(
+            replica ->
+                firstByProcess.putIfAbsent(getNode(replica.nodeId()).spec().process(), replica));
+    return firstByProcess.values().stream().limit(REPLICA_COUNT).toList();
   }
 
   List<NodeRecord> getAvailableNodes() {
@@ -201,7 +209,7 @@ final class ReplicaSelector {
     return isAvailable(segment) && hasDistinctZones(segment);
   }
 
-  /** Returns whether the replicas are in exactly three zones. */
+  /** Returns whether the replicas are in exactly three zones, and so in three processes. */
   boolean hasDistinctZones(Segment segment) {
     Set<String> zones = new HashSet<>();
     for (Replica replica : segment.replicas()) {

@@ -26,9 +26,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Moves closed segments off dead and draining nodes, back to zones that have returned, and to the
- * nodes that take over a backlog. It lists a further replica, which copies the entries by itself,
- * and removes the old one only when three others hold all of them.
+ * Moves closed segments off dead and draining nodes, out of a shared process, back to zones that
+ * have returned, and to the nodes that take over a backlog. It lists a further replica, which
+ * copies the entries by itself, and removes the old one only when three others hold all of them.
  */
 final class SegmentMover {
   /** Longer than a restart, after which the node repairs its own copy. */
@@ -147,17 +147,18 @@ final class SegmentMover {
     List<Integer> stayingNodes =
         segment.getNodeIds().stream().filter(nodeId -> !leavingNodes.contains(nodeId)).toList();
     int zoneCount = Math.min(REPLICA_COUNT, selector.countZones(stayingNodes));
+    boolean lacksCopy = selector.countProcesses(stayingNodes) < REPLICA_COUNT;
     Replica added =
         zoneCount < REPLICA_COUNT ? selector.selectAdditionalReplica(stayingNodes) : null;
     if (added != null
-        && (stayingNodes.size() < REPLICA_COUNT
+        && (lacksCopy
             || selector.countZones(
                     Stream.concat(stayingNodes.stream(), Stream.of(added.nodeId())).toList())
                 > zoneCount)) {
       return setReplicas(
           segment, Stream.concat(segment.replicas().stream(), Stream.of(added)).toList());
     }
-    if (stayingNodes.size() < REPLICA_COUNT || segment.replicas().size() == REPLICA_COUNT) {
+    if (lacksCopy || segment.replicas().size() == REPLICA_COUNT) {
       return segment;
     }
     SegmentId id = new SegmentId(log.id(), segment.number());

@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Places shards on workers, and moves replicas off dead and draining ones. A replica moves only
- * while its peers hold the state from which the new one starts.
+ * Places shards on workers, and moves replicas off dead and draining ones and out of a shared
+ * process. A replica moves only while its peers hold the state from which the new one starts.
  */
 public final class ShardPlacer {
 
@@ -151,7 +151,10 @@ public final class ShardPlacer {
     }
     for (int nodeId : placement.nodes()) {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
-      boolean isRetired = node.draining() || !node.hasRole(NodeRole.WORKER);
+      boolean isRetired =
+          node.draining()
+              || !node.hasRole(NodeRole.WORKER)
+              || !loads.canJoin(placement.getPeers(nodeId), node.spec());
       boolean isLost =
           outages.isDownFor(nodeId, REPLACEMENT_DELAY)
               && !outages.isZoneReturning(node)

@@ -5,6 +5,7 @@ import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 
 /** The call that lists everything that needs an operator. */
@@ -34,6 +35,9 @@ public final class HealthRequests implements MessageCatalog {
 
   /** {@code message} names the subject, the cause and the remedy. */
   public record Problem(Kind kind, String message) {
+    /** The first feature level that has {@link Kind#SHARED_PROCESS}. */
+    public static final int SHARED_PROCESS_LEVEL = 5;
+
     /** From the most severe to the least. */
     public enum Kind {
       /** Only a client can report this. */
@@ -47,7 +51,9 @@ public final class HealthRequests implements MessageCatalog {
       LAG,
       DEAD_LETTERS,
       ARCHIVE,
-      NODE_DOWN
+      NODE_DOWN,
+      @SinceRevision(SHARED_PROCESS_LEVEL)
+      SHARED_PROCESS
     }
   }
 }

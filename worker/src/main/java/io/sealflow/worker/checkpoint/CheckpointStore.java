@@ -134,14 +134,14 @@ public final class CheckpointStore {
   }
 
   /**
-   * Verifies the current checkpoint if it has {@code stateFile}. A corrupt one counts as none from
-   * then on.
+   * Verifies the current checkpoint, because a reader found the one with {@code stateFile} corrupt,
+   * whose runs it may share. A corrupt one counts as none from then on, also after a restart.
    *
    * @param onCorruptSpillFile runs if a file other than {@code stateFile} is corrupt
    */
   public void discardIfCorrupt(StoredFile stateFile, Runnable onCorruptSpillFile) {
     Manifest suspected = manifest;
-    if (suspected == null || !suspected.getStateFile().equals(stateFile)) {
+    if (suspected == null) {
       return;
     }
     scanFiles(
@@ -150,13 +150,17 @@ public final class CheckpointStore {
           List<StoredFile> corruptFiles = new ArrayList<>(suspected.files());
           corruptFiles.removeAll(Set.copyOf(files));
           // The files of a checkpoint that was replaced during the scan may have been deleted.
-          if (!corruptFiles.isEmpty() && suspected.equals(manifest)) {
+          corruptFiles.retainAll(manifest == null ? Set.of() : Set.copyOf(manifest.files()));
+          if (!corruptFiles.isEmpty()) {
             LOGGER.warn(
                 "{}: the checkpoint file {} is corrupt",
                 description,
                 corruptFiles.getFirst().name());
             manifest = null;
             if (!corruptFiles.equals(List.of(stateFile))) {
+              // loadManifest reads no run, so it would accept the checkpoint again.
+              directory.delete(MANIFEST_NAME);
+              directory.syncDirectory(() -> {});
               onCorruptSpillFile.run();
             }
           }

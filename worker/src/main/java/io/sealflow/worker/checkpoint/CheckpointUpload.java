@@ -38,9 +38,11 @@ public final class CheckpointUpload {
 
   private final UploadContext upload;
   private final Disk links;
+  private final Runnable onCorruption;
   private final Map<String, ArchivedCheckpoint.File> filesByName = new HashMap<>();
 
-  private CheckpointUpload(UploadContext upload, Disk links) {
+  private CheckpointUpload(UploadContext upload, Disk links, Runnable onCorruption) {
+    this.onCorruption = onCorruption;
     this.upload = upload;
     this.links = links;
   }
@@ -50,6 +52,7 @@ public final class CheckpointUpload {
       UploadContext upload,
       ShardContext shard,
       CheckpointStore store,
+      CheckpointEndpoint endpoint,
       List<ArchivedCheckpoint.File> archivedFiles) {
     Manifest manifest = store.getManifest();
     if (manifest == null || !shard.isFingerprintCurrent(manifest.getProgramFingerprint())) {
@@ -66,7 +69,10 @@ public final class CheckpointUpload {
     int level = upload.archive().getFeatureLevel();
     int decisionCount = shard.getPoisonDecisions().size();
     Disk uploads = shard.node().disk().openDirectory(DIRECTORY_NAME);
-    return new CheckpointUpload(upload, uploads.openDirectory(upload.id().toString()))
+    return new CheckpointUpload(
+            upload,
+            uploads.openDirectory(upload.id().toString()),
+            () -> endpoint.onCorruptionReport(manifest.getStateFile()))
         .uploadFiles(store.getDirectory(), manifest.files(), archivedFiles)
         .whenComplete((_, _) -> uploads.delete(upload.id().toString()))
         .thenApply(
@@ -138,6 +144,7 @@ public final class CheckpointUpload {
         .thenRun(
             () -> {
               if ((int) checksum.getValue() != file.checksum()) {
+                onCorruption.run();
                 throw new ArchiveException("the checkpoint file " + file.name() + " is corrupt");
               }
             });
