@@ -87,7 +87,7 @@ public final class Report {
               "none. The last record per %s is by the sealed time `%s`, and then by the other fields."
                   .formatted(key, table.timeField());
           case ORDER ->
-              "order per %s. No computed log holds the key and the records have no sealed time, so replicas would disagree on the last one."
+              "order per %s. No computed log holds the key in a fixed order and the records have no sealed time, so replicas would disagree on the last one."
                   .formatted(key);
         };
     return lastRecord
