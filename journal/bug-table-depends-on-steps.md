@@ -12,7 +12,7 @@ Found by an independent, model-run test, and its variants by `StepIndependenceTe
 - An output of several phases of a step, such as records and closes.
 - Sources that put one time into different windows, a prefix that is coarser than the gate's window, and an unsealed timestamp before the window in the gate.
 
-An upgrade replaces a pipeline only if one of its tables is affected.
+An upgrade replaces a pipeline only if one of its tables is affected. It leaves one that would get a sequencer, whose order is no more right, and which the cluster may lack.
 
 | Option | Result |
 |---|---|

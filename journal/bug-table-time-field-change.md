@@ -12,6 +12,7 @@ Found by an independent, model-run test. Case: `table-ignores-records-after-time
 |---|---|
 | Build the table anew | Loses the rows whose records the sink has deleted |
 | Any record of the new version wins | A late record of yesterday would replace today's |
+| Round by the coarsest window of a union's branches | A tester's review found that it rounds the exact times of the other branch; the finest is used |
 | Convert by the seals' `closing` | It includes the waits of interval joins, which are no part of the value |
 
 **Cost.** Such a row is decoded when its key gets a record. A version of 0.4.0 stores no mapping, so its time counts as unshifted if the new field has another name.

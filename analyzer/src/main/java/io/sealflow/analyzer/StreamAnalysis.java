@@ -43,18 +43,34 @@ public record StreamAnalysis(
         .filter(field -> !field.optional() && names.contains(field.name()))
         .min(
             Comparator.comparingLong(
-                    (Field field) -> getWindow(field.name()).getGranularityMillis())
+                    (Field field) -> getWindows(field.name()).getLast().getGranularityMillis())
                 .thenComparing(field -> field.type() != FieldType.TIMESTAMP_MICROS))
         .map(Field::name)
         .orElse(null);
   }
 
-  /** Returns the coarsest window by which a timed term computes the time field {@code field}. */
-  public TimeMapping getWindow(String field) {
+  /**
+   * Returns a window of the event time whose starts include every value of the time field {@code
+   * field}. The branches of a union can compute it differently.
+   */
+  public TimeMapping findCommonWindow(String field) {
+    List<TimeMapping> windows = getWindows(field);
+    TimeMapping finest = windows.getFirst();
+    return windows.stream()
+            .allMatch(
+                window ->
+                    window.retainShifts().equals(finest.retainShifts())
+                        && TimeMappingOrder.determinesWindow(finest, window))
+        ? finest
+        : TimeMapping.IDENTITY;
+  }
+
+  /** Returns how the timed terms compute {@code field}, the finest first. */
+  private List<TimeMapping> getWindows(String field) {
     return terms.stream()
         .filter(SealTerm::isTimed)
         .map(term -> term.getTimeField(field).window())
-        .max(Comparator.comparingLong(TimeMapping::getGranularityMillis))
-        .orElseThrow();
+        .sorted(Comparator.comparingLong(TimeMapping::getGranularityMillis))
+        .toList();
   }
 }

@@ -38,11 +38,20 @@ class TableChangeTest {
           derived: {hour: "window(time, '1h')", day: "window(time, '1d')"}
           seal: [time]
           session_timeout: never
+        summaries:
+          fields: {card: int64, sent: timestamp, revision: int64}
+          derived: {time: "window(sent, '1d')"}
+          seal: [sent]
       components:
         timeless: {type: map, input: updates, select: {card: card, revision: revision}}
         numbered: {type: sequence, input: updates, by: [card]}
         largest: {type: deduplicate, input: updates, by: [card, hour], order_by: [revision desc]}
         timed: {type: map, input: updates, select: {card: card, revision: revision, %s}}
+        exact: {type: map, input: updates, select: {card: card, time: time, revision: revision}}
+        daily: {type: map, input: summaries, select: {card: card, time: time, revision: revision}}
+        mixed: {type: union, inputs: [exact, daily]}
+        paired: {type: join, kind: left, inputs: {left: exact, right: exact}, on: [card], interval: {time: time, from: 0s, to: 0s}}
+        revisions: {type: map, input: paired, select: {card: card, revision: revision}}
       sinks: [updates, %s]
       """;
   private static final String SAME_TIME = "time: time";
@@ -160,7 +169,14 @@ class TableChangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"largest, false, 2", "numbered, false, 1", "timed, false, 1", "timed, true, 3"})
+  @CsvSource({
+    "largest, false, 2",
+    "numbered, false, 1",
+    "timed, false, 1",
+    "timed, true, 3",
+    "paired, false, 2",
+    "revisions, false, 1"
+  })
   void upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong(
       String sink, boolean hasOtherTime, int expectedVersion) {
     cluster.setAutomaticRuleUpgrade(false);
@@ -179,6 +195,16 @@ class TableChangeTest {
 
     assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
     assertThat(lookUpRevision(sink, 1)).isEqualTo(3L);
+  }
+
+  @Test
+  void exactTimesOfAUnionWithAWindowStayExact() {
+    deployPipeline(createBundle(RuleVersion.V4, SAME_TIME, declareKey("mixed")));
+    sendUpdate(1, 15 * HOUR, 1);
+    replacePipeline(createBundle(RuleVersion.CURRENT, SAME_TIME, declareKey("mixed")));
+    sendUpdate(1, 9 * HOUR, 2);
+
+    assertThat(lookUpRevision("mixed", 1)).isEqualTo(1L);
   }
 
   private static String declareKey(String sink) {

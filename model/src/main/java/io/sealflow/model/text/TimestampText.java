@@ -101,7 +101,7 @@ final class TimestampText {
     if (text.isEmpty()) {
       if (format.timeZone() == null) {
         throw new IllegalArgumentException(
-            "it has no offset; add one, or declare the field as {type: timestamp, time_zone: UTC} with the zone of the data");
+            "it has no offset; add one, such as Z. For events and CSV tables, you can instead declare the field as {type: timestamp, time_zone: UTC} with the zone of the data");
       }
       return ZoneId.of(format.timeZone());
     }

@@ -15,6 +15,7 @@ import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.topology.Topology;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class RuleCorrections {
     if (!pipeline.rules().isAtLeast(RuleVersion.V5)) {
       earlier.analysis().tables().stream()
           .filter(table -> dependsOnSteps(earlier.analysis(), table))
+          .filter(table -> !selectsByArrival(after.topology(), table.sink()))
           .forEach(table -> names.add(table.sink()));
       getTasks(after)
           .filter(RuleCorrections::hasCorrectedJoinTimes)
@@ -103,6 +105,16 @@ public final class RuleCorrections {
             && task.orderBy().reversed().stream()
                 .skip(1)
                 .anyMatch(key -> join.signature().hasMixedPrecisions(key.field())));
+  }
+
+  /** A sequencer's order is no more right than that of the steps, and the cluster may have none. */
+  private static boolean selectsByArrival(Topology topology, String name) {
+    return topology.sinks().stream()
+        .filter(sink -> sink.name().equals(name))
+        .filter(sink -> !Objects.requireNonNull(sink.key()).selectsByTime())
+        .flatMap(sink -> sink.outputs().stream())
+        .map(output -> topology.stages().get(topology.outputs().get(output).stage()))
+        .anyMatch(stage -> stage.mode().isOrdered());
   }
 
   /** Before V5, the last record of a table's key can depend on how the seals fall into steps. */

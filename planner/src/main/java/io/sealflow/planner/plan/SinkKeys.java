@@ -29,7 +29,7 @@ public final class SinkKeys {
     return new SinkOrder(
         shardCopies,
         timeField,
-        timeField == null ? TimeMapping.IDENTITY : stream.getWindow(timeField));
+        timeField == null ? TimeMapping.IDENTITY : stream.findCommonWindow(timeField));
   }
 
   static SinkKey createKey(TableAnalysis table, List<SealTerm> terms) {
