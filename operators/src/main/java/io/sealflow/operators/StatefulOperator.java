@@ -20,6 +20,11 @@ public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
 
+  /** Returns how many rows can be applied now without more growth than one slice allows. */
+  default int getMaxRowCount() {
+    return Integer.MAX_VALUE;
+  }
+
   /**
    * Requests the partitions of {@code rows} that are only in cold files, for the next {@link
    * io.sealflow.operators.state.StateCache#startPrefetch}. Returns whether there may be any.

@@ -37,6 +37,9 @@ final class RunFile {
   /** Whether a manifest has listed the file, so that a checkpoint may need it. */
   boolean isPublished;
 
+  /** 0 until {@link #getMaxBlockBytes} has read the index. */
+  private int maxBlockBytes;
+
   private final FileMapping mapping;
   private final ByteBuffer bytes;
   private final LongBuffer words;
@@ -124,6 +127,23 @@ final class RunFile {
       throw new CorruptFileException(name, entryPosition);
     }
     return position;
+  }
+
+  /** Returns a bound of the size of each entry. The first call reads the whole index. */
+  int getMaxBlockBytes() {
+    if (maxBlockBytes == 0) {
+      for (int block = 1, start = 0; block <= blockCount; block++) {
+        // Only a lookup reports a damaged index, once it needs that position.
+        int end = bytes.getInt(getIndexPosition(block) + 2 * Long.BYTES);
+        maxBlockBytes = Math.clamp((long) end - start, maxBlockBytes, sizeBytes);
+        start = end;
+      }
+    }
+    return maxBlockBytes;
+  }
+
+  boolean isMeasured() {
+    return maxBlockBytes > 0;
   }
 
   /** Replaces the contents of {@code target} by the verified entries of {@code block}. */

@@ -11,10 +11,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +54,13 @@ public final class SortedStore implements AutoCloseable {
   private boolean hasWrittenDuringMerge;
 
   private long bufferBytes;
+  private int maxBufferedValueBytes;
   private long expiredTime = Entry.DELETED;
   private long modificationCount;
+
+  // The last result of getMaxValueBytes, and its modificationCount.
+  private int maxValueBytes;
+  private long measuredModificationCount;
 
   /**
    * Creates an empty store.
@@ -181,6 +189,7 @@ public final class SortedStore implements AutoCloseable {
             + (previous == null
                 ? (long) BUFFERED_ENTRY_OVERHEAD_BYTES + key.length
                 : -previous.length);
+    maxBufferedValueBytes = Math.max(maxBufferedValueBytes, value.length);
     modificationCount++;
     if (bufferBytes > maxBufferBytes) {
       flushBuffer();
@@ -345,6 +354,32 @@ public final class SortedStore implements AutoCloseable {
     modificationCount++;
   }
 
+  /** Returns a bound of the size of each value. It falls when compaction drops large ones. */
+  public int getMaxValueBytes() {
+    if (measuredModificationCount != modificationCount) {
+      measuredModificationCount = modificationCount;
+      maxValueBytes =
+          IntStream.concat(
+                  streamFiles().mapToInt(RunFile::getMaxBlockBytes),
+                  pendingWrites.stream().mapToInt(write -> write.batch.getMaxValueBytes()))
+              .reduce(maxBufferedValueBytes, Math::max);
+    }
+    return maxValueBytes;
+  }
+
+  /**
+   * Reads the index of one file, which {@link #getMaxValueBytes} would otherwise do for all.
+   * Returns true if none was left.
+   */
+  public boolean measureNextFile() {
+    Optional<RunFile> next = streamFiles().filter(file -> !file.isMeasured()).findFirst();
+    return next.isEmpty() || next.get().getMaxBlockBytes() == 0;
+  }
+
+  private Stream<RunFile> streamFiles() {
+    return runs.stream().flatMap(run -> run.getExtents().stream()).map(Extent::file);
+  }
+
   public long getDiskBytes() {
     return runs.stream().mapToLong(Run::getSizeBytes).sum();
   }
@@ -416,6 +451,7 @@ public final class SortedStore implements AutoCloseable {
     }
     buffer.clear();
     bufferBytes = 0;
+    maxBufferedValueBytes = 0;
     startWrite(batch);
   }
 

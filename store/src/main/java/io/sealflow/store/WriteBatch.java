@@ -19,6 +19,7 @@ public final class WriteBatch {
   private int[] offsets = new int[64];
   private long[] hashes = new long[64];
   private int entryCount;
+  private int maxValueBytes;
 
   /**
    * A hash table of the entries, once one was searched. A word has the high half of the hash and
@@ -30,6 +31,7 @@ public final class WriteBatch {
   public void putValue(WireWriter key, WireWriter value) {
     beginEntry(key, value.size(), SortedStore.NO_EXPIRY);
     encoded.writeRaw(value.getBuffer(), 0, value.size());
+    maxValueBytes = Math.max(maxValueBytes, value.size());
   }
 
   public void deleteKey(WireWriter key) {
@@ -52,6 +54,11 @@ public final class WriteBatch {
   void addEntry(Entry entry) {
     addOffset(entry.computeKeyHash());
     encoded.writeRaw(entry.bytes, entry.start, entry.end - entry.start);
+    maxValueBytes = Math.max(maxValueBytes, entry.end - entry.start);
+  }
+
+  int getMaxValueBytes() {
+    return maxValueBytes;
   }
 
   /** Makes {@code target} the entry of {@code key}, which has {@code hash}, or returns false. */

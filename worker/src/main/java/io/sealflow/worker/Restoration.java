@@ -6,6 +6,7 @@ import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
 import io.sealflow.worker.handover.Predecessors;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -19,11 +20,14 @@ final class Restoration {
   /** Bounds a run on another thread to a fraction of a second, so that its progress is reported. */
   private static final int MAX_DETACHED_SLICE_COUNT = 1024;
 
+  private static final Duration DISK_RETRY_DELAY = Duration.ofMillis(200);
+
   private final EventLoop loop;
   private final Supplier<ShardReplica> replicaFactory;
   private final SlicedIo slices;
   private final boolean isInheriting;
   private @Nullable ShardReplica replica;
+  private EventLoop.@Nullable Timer retryTimer;
 
   /** Whether another thread runs slices. It alone then uses the following two fields. */
   private boolean isDetached;
@@ -65,6 +69,20 @@ final class Restoration {
   /** Returns whether another thread runs slices. Neither method below may be called meanwhile. */
   boolean isDetached() {
     return isDetached;
+  }
+
+  /** Returns whether the restored state fills the memory, and the disk has no space for it. */
+  boolean awaitsDiskSpace() {
+    return !isDetached && !isComplete && replica != null && replica.awaitsRestoreSpace();
+  }
+
+  /** Returns {@link #awaitsDiskSpace}, and if that holds runs {@code retry} after a delay. */
+  boolean pauseIfDiskIsFull(Runnable retry) {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+    }
+    retryTimer = awaitsDiskSpace() ? loop.schedule(DISK_RETRY_DELAY, retry) : null;
+    return retryTimer != null;
   }
 
   /** Runs a slice, unless the last one has run, and returns whether it has. */

@@ -462,7 +462,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private boolean restoreSlice(Restoration restoration) {
-    if (restoration.isDetached()) {
+    if (restoration.isDetached() || restoration.pauseIfDiskIsFull(task::schedule)) {
       return false;
     }
     if (restoration.restoreSlice() && state instanceof Restoring) {

@@ -336,6 +336,10 @@ final class ShardReplica
     return isOutOfSpillSpace || driver.awaitsDiskSpace();
   }
 
+  boolean awaitsRestoreSpace() {
+    return memoryBudget.awaitsEvictionSpaceInRestore(directory);
+  }
+
   boolean isOutputAwaitingDiskSpace() {
     return matchesAnyOutput(OutputLog::awaitsDiskSpace);
   }

@@ -9,6 +9,7 @@ import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.worker.ShardState.Restoring;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.ShardState.Stopped;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
@@ -89,9 +90,13 @@ final class ShardReport {
           context.getDescription());
     }
     boolean isWaiting =
-        states.get() instanceof Running running
-            && (running.replica().isOutOfSpillSpace()
-                || running.replica().isOutputAwaitingDiskSpace());
+        switch (states.get()) {
+          case Running running ->
+              running.replica().isOutOfSpillSpace()
+                  || running.replica().isOutputAwaitingDiskSpace();
+          case Restoring restoring -> restoring.restoration().awaitsDiskSpace();
+          default -> false;
+        };
     diskWaitTickCount = isWaiting ? diskWaitTickCount + 1 : 0;
     if (diskWaitTickCount == DISK_ALARM_TICKS) {
       LOGGER.error("{}", getDiskAlarm());

@@ -3,6 +3,7 @@ package io.sealflow.engine.shard;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.ScratchStore;
+import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
@@ -10,11 +11,12 @@ import io.sealflow.protocol.engine.StageEngine;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Bounds the bytes that one call of an engine decodes to undo failed callbacks, and in mode ARRIVAL
  * the bytes that it emits. Beyond that, the rows of custom components wait here, in order, for a
- * later call.
+ * later call. So do the rows of any component whose state can neither grow nor be evicted.
  *
  * <p>That changes no output: each component has its own logs, and {@link StageOutputs} rebatches.
  */
@@ -25,17 +27,26 @@ final class CallbackQueue {
   /** Earlier rows do not predict the output of a row, so it is checked after this many. */
   private static final int OUTPUT_CHECK_ROW_COUNT = 32;
 
+  /**
+   * Applies rows.
+   *
+   * @param maxRowCount returns the most rows of the next part
+   * @param hasCallbacks whether the limits of decoded and emitted bytes apply
+   */
+  record Target(Consumer<Rows> consumer, IntSupplier maxRowCount, boolean hasCallbacks) {}
+
   private static final class Entry {
-    final Consumer<Rows> consumer;
+    final Target target;
     final Rows rows;
     int position;
 
-    Entry(Consumer<Rows> consumer, Rows rows) {
-      this.consumer = consumer;
+    Entry(Target target, Rows rows) {
+      this.target = target;
       this.rows = rows;
     }
   }
 
+  private final StateCache cache;
   private final ScratchStore store;
   private final PrefetchQueue prefetchQueue;
   private final Queue<Entry> entries = new ArrayDeque<>();
@@ -47,9 +58,10 @@ final class CallbackQueue {
   /** Parts start small, because the size of an object is unknown before its second callback. */
   private long appliedRowCount;
 
-  /** The rows of {@code prefetchQueue} come before this queue, and count as queued too. */
-  CallbackQueue(ScratchStore store, PrefetchQueue prefetchQueue) {
-    this.prefetchQueue = prefetchQueue;
+  /** The rows of {@link #getPrefetchQueue} come before this queue, and count as queued too. */
+  CallbackQueue(ScratchStore store, StateCache cache) {
+    this.cache = cache;
+    prefetchQueue = new PrefetchQueue(cache);
     this.store = store;
   }
 
@@ -68,30 +80,33 @@ final class CallbackQueue {
     isEnabled = true;
   }
 
-  /** Passes {@code rows} to {@code consumer} in parts, now or later. Retains no array of them. */
-  void submitRows(Rows rows, Consumer<Rows> consumer) {
+  /** Passes {@code rows} to {@code target} in parts, now or later. Retains no array of them. */
+  void submitRows(Rows rows, Target target) {
     if (!isEnabled) {
-      consumer.accept(rows);
+      target.consumer.accept(rows);
       return;
     }
-    int position = entries.isEmpty() ? applyParts(rows, 0, consumer) : 0;
+    int position = entries.isEmpty() ? applyParts(rows, 0, target) : 0;
     if (position < rows.getRowCount()) {
-      entries.add(new Entry(consumer, copyRows(rows, position)));
+      entries.add(new Entry(target, copyRows(rows, position)));
     }
   }
 
   /** Applies a slice of the queued rows; returns true if none remains. */
   boolean applySlice() {
     sliceEmittedBytes = 0;
+    cache.beginSlice();
     if (!prefetchQueue.applySlice()) {
       return false;
     }
     if (entries.isEmpty()) {
       return true;
     }
+    cache.evictExcess();
+    cache.beginSlice();
     decodedBytesLimit = store.getDecodedBytes() + DECODED_BYTES_PER_CALL;
     for (Entry entry; (entry = entries.peek()) != null; entries.remove()) {
-      entry.position = applyParts(entry.rows, entry.position, entry.consumer);
+      entry.position = applyParts(entry.rows, entry.position, entry.target);
       if (entry.position < entry.rows.getRowCount()) {
         return false;
       }
@@ -117,18 +132,23 @@ final class CallbackQueue {
   }
 
   /** Returns the index of the first row that has to wait. */
-  private int applyParts(Rows rows, int start, Consumer<Rows> consumer) {
+  private int applyParts(Rows rows, int start, Target target) {
     int position = start;
-    while (position < rows.getRowCount()
-        && store.getDecodedBytes() < decodedBytesLimit
-        && sliceEmittedBytes < EMITTED_BYTES_PER_CALL) {
-      long maxRowCount =
-          Math.min(appliedRowCount, DECODED_BYTES_PER_CALL / (store.getMaxSnapshotBytes() + 1));
-      int rowCount =
-          Math.clamp(maxRowCount, 1, Math.min(maxPartRowCount, rows.getRowCount() - position));
-      consumer.accept(rows.slice(position, position + rowCount));
+    while (position < rows.getRowCount() && !cache.isGrowthBlocked()) {
+      int rowCount = Math.min(target.maxRowCount.getAsInt(), rows.getRowCount() - position);
+      if (target.hasCallbacks) {
+        if (store.getDecodedBytes() >= decodedBytesLimit
+            || sliceEmittedBytes >= EMITTED_BYTES_PER_CALL) {
+          break;
+        }
+        long maxRowCount =
+            Math.min(appliedRowCount, DECODED_BYTES_PER_CALL / (store.getMaxSnapshotBytes() + 1));
+        rowCount = Math.clamp(maxRowCount, 1, Math.min(maxPartRowCount, rowCount));
+        appliedRowCount += rowCount;
+      }
+      target.consumer.accept(
+          rowCount == rows.getRowCount() ? rows : rows.slice(position, position + rowCount));
       position += rowCount;
-      appliedRowCount += rowCount;
     }
     return position;
   }

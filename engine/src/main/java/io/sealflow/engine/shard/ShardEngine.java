@@ -89,7 +89,7 @@ public final class ShardEngine implements StageEngine {
     stage.stepSources().forEach(source -> sources.put(getSourceName(source), SealMap.EMPTY));
     scratchStore = new ScratchStore(context.spillDirectory(), budget);
     cache = new StateCache(context.spillDirectory(), budget, context.stateExecutors());
-    callbackQueue = new CallbackQueue(scratchStore, new PrefetchQueue(cache));
+    callbackQueue = new CallbackQueue(scratchStore, cache);
     Emitter emitter =
         stage.mode().hasWrittenOutputs()
             ? callbackQueue.limitOutput(context.emitter())

@@ -18,6 +18,7 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.custom.CustomOperator;
 import io.sealflow.operators.keyed.Gate;
+import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionTable;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -325,10 +327,16 @@ final class TaskRunner {
   }
 
   private void submitRows(Task.Input input, Rows rows) {
-    if (operator instanceof CustomOperator) {
-      callbackQueue.submitRows(rows, part -> applyPart(input, part));
+    submitRows(rows, part -> applyPart(input, part));
+  }
+
+  private void submitRows(Rows rows, Consumer<Rows> consumer) {
+    boolean isCustom = operator instanceof CustomOperator;
+    if (isCustom || (operator instanceof KeyedOperator && !sharing.isSpeculative)) {
+      callbackQueue.submitRows(
+          rows, new CallbackQueue.Target(consumer, operator::getMaxRowCount, isCustom));
     } else {
-      applyPart(input, rows);
+      consumer.accept(rows);
     }
   }
 
@@ -360,9 +368,10 @@ final class TaskRunner {
     Rows rows = Rows.of(partials);
     if (getPrefetchQueue().mustQueue(() -> operator.requestPartialState(rows))) {
       Rows copy = CallbackQueue.copyRows(rows, 0);
-      getPrefetchQueue().addRows(copy.getRowCount(), () -> operator.mergePartials(copy));
+      getPrefetchQueue()
+          .addRows(copy.getRowCount(), () -> submitRows(copy, operator::mergePartials));
     } else {
-      operator.mergePartials(rows);
+      submitRows(rows, operator::mergePartials);
     }
   }
 

@@ -28,17 +28,15 @@ class CallbackQueueTest {
     CallbackQueue queue =
         new CallbackQueue(
             store,
-            new PrefetchQueue(
-                new StateCache(
-                    TestDisks.createDisk(),
-                    new NodeBudget(Long.MAX_VALUE),
-                    StateExecutors.INLINE)));
+            new StateCache(
+                TestDisks.createDisk(), new NodeBudget(Long.MAX_VALUE), StateExecutors.INLINE));
     queue.enableQueueing();
     long[] reusedIds = new long[100];
     for (long firstId : new long[] {0, 100, 200}) {
       Arrays.setAll(reusedIds, row -> firstId + row);
       queue.submitRows(
-          Rows.of(Batch.of(100, Column.of(FieldType.INT64, reusedIds))), this::failRows);
+          Rows.of(Batch.of(100, Column.of(FieldType.INT64, reusedIds))),
+          new CallbackQueue.Target(this::failRows, () -> Integer.MAX_VALUE, true));
     }
 
     assertThat(appliedIds).hasSizeBetween(1, 10);

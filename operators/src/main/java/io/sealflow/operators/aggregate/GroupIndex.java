@@ -54,18 +54,18 @@ final class GroupIndex {
     if (isBuilt) {
       return () -> true;
     }
-    Queue<Runnable> slices = new ArrayDeque<>();
+    Queue<BooleanSupplier> slices = new ArrayDeque<>();
     for (PartitionTable table : tables) {
       for (Batch window : table.listWindows()) {
-        slices.addAll(table.planVisit(window, (_, keys) -> insertGroups(keys.get())));
+        slices.add(table.planVisit(window, (_, keys) -> insertGroups(keys.get())));
       }
     }
     return () -> {
       if (slices.isEmpty()) {
         isBuilt = true;
         maxGroupCount = 2 * getGroupCount() + Slots.CHUNK_ROW_COUNT;
-      } else {
-        slices.remove().run();
+      } else if (slices.element().getAsBoolean()) {
+        slices.remove();
       }
       return isBuilt;
     };

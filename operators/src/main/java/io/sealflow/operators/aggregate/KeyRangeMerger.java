@@ -69,7 +69,7 @@ final class KeyRangeMerger {
     private final WindowAdvance advance;
     private final Batch groups;
     private final long minWindow;
-    private final Queue<Runnable> scan = new ArrayDeque<>();
+    private final Queue<BooleanSupplier> scan = new ArrayDeque<>();
 
     /** Negative once the panes are too many to copy. */
     private long remainingCopyCount = paneTable.getPartitionCount() / PARTITIONS_PER_COPY;
@@ -93,7 +93,7 @@ final class KeyRangeMerger {
       for (Batch values : table.listWindows()) {
         long number = values.getColumn(0).values()[0];
         if (number >= minWindow && number - windowCount + 1 < advance.getMaxEnd()) {
-          scan.addAll(
+          scan.add(
               table.planVisit(values, groups, (slots, keys) -> visitor.accept(slots, keys.get())));
         }
       }
@@ -134,7 +134,9 @@ final class KeyRangeMerger {
     @Override
     public boolean getAsBoolean() {
       if (!scan.isEmpty()) {
-        scan.remove().run();
+        if (scan.element().getAsBoolean()) {
+          scan.remove();
+        }
         return false;
       }
       if (fromWindow >= toWindow) {

@@ -124,7 +124,7 @@ final class PaneMerger {
       planMerge(paneTable, pane, 1);
     }
     planMerge(inheritedWindows, window, 1);
-    distinctCounts.values().forEach(count -> count.planAddition(window, slices));
+    distinctCounts.values().forEach(count -> count.planAddition(window, this::addWork));
     // The scan can be planned only when the totals have their final size.
     slices.add(() -> planScan(window, advance));
     mergedEnd = aggregates.isInvertible() ? end : Long.MIN_VALUE;
@@ -141,7 +141,7 @@ final class PaneMerger {
    * Adds the pane or window {@code number} to the totals, or subtracts it for a {@code sign} of -1.
    */
   private void planMerge(PartitionTable table, long number, int sign) {
-    slices.addAll(
+    addWork(
         table.planVisit(
             Panes.createWindowValues(number),
             (paneSlots, keys) -> {
@@ -167,7 +167,7 @@ final class PaneMerger {
    */
   private void planScan(long window, WindowAdvance advance) {
     SortedKeys visibleKeys = new SortedKeys(totals);
-    slices.addAll(
+    addWork(
         totals.planVisit(
             NO_WINDOW,
             (slots, keySupplier) -> {
@@ -188,14 +188,18 @@ final class PaneMerger {
     BooleanSupplier output =
         keys.visitKeys(
             sorted -> results.emitRows(window, sorted, readValues(totals.find(sorted), sorted)));
-    slices.add(() -> repeatSlice(output));
-    distinctCounts.values().forEach(count -> count.planRemoval(slices));
+    addWork(output);
+    distinctCounts.values().forEach(count -> count.planRemoval(this::addWork));
     if (aggregates.isInvertible()) {
       planMerge(paneTable, window, -1);
       planMerge(inheritedWindows, window, -1);
     } else {
       slices.add(totals::clear);
     }
+  }
+
+  private void addWork(BooleanSupplier work) {
+    slices.add(() -> repeatSlice(work));
   }
 
   private void repeatSlice(BooleanSupplier work) {

@@ -10,6 +10,7 @@ import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.ChunkLimiter;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.SlicedVisit;
 import io.sealflow.operators.state.Slots;
@@ -91,8 +92,9 @@ final class SessionLogic implements OperatorLogic {
   @Override
   public boolean advanceTime(long timeMillis) {
     long time = times.convertMillis(timeMillis);
-    TimedKeyQueue.Entries due = queue.pollEntries(time, Slots.CHUNK_ROW_COUNT);
-    boolean isLast = due.keys().rowCount() < Slots.CHUNK_ROW_COUNT;
+    int maxCount = new ChunkLimiter(List.of(table)).beginChunk(0);
+    TimedKeyQueue.Entries due = queue.pollEntries(time, maxCount);
+    boolean isLast = due.keys().rowCount() < maxCount;
     if (due.keys().rowCount() > 0) {
       Batch keys = selectEndedSessions(due, isLast ? time : due.lastTimeMillis(), isLast);
       if (keys.rowCount() > 0) {

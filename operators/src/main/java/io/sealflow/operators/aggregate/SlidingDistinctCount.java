@@ -12,7 +12,8 @@ import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -96,7 +97,7 @@ final class SlidingDistinctCount {
   }
 
   /** Adds to {@code slices} the work after which {@link #readCounts} describes {@code window}. */
-  void planAddition(long window, Queue<Runnable> slices) {
+  void planAddition(long window, Consumer<BooleanSupplier> slices) {
     if (hasWindow && window != currentWindow + 1) {
       // The panes of skipped windows may have values of groups that had closed before.
       clearCounts();
@@ -113,13 +114,14 @@ final class SlidingDistinctCount {
   }
 
   /** Adds to {@code slices} the removal of the values that only the current window has. */
-  void planRemoval(Queue<Runnable> slices) {
+  void planRemoval(Consumer<BooleanSupplier> slices) {
     planMerge(paneValues, currentWindow, -1, slices);
     planMerge(windowValues, currentWindow, -1, slices);
   }
 
-  private void planMerge(DistinctFilter values, long number, int sign, Queue<Runnable> slices) {
-    slices.addAll(
+  private void planMerge(
+      DistinctFilter values, long number, int sign, Consumer<BooleanSupplier> slices) {
+    slices.accept(
         values
             .getTable()
             .planVisit(

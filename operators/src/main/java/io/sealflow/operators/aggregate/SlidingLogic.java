@@ -10,6 +10,7 @@ import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.operators.state.ChunkLimiter;
 import io.sealflow.operators.state.PartitionTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
@@ -47,8 +48,11 @@ final class SlidingLogic implements OperatorLogic {
    */
   private static final int MAX_WINDOWS_PER_DISTINCT_VALUE = 8;
 
-  /** A chunk can add a partition for each row and each of its windows. */
-  private static final int WINDOWS_PER_EVICTION = 16;
+  /** The heap of a partition with a short key. */
+  private static final long PARTITION_BYTES = 128;
+
+  /** Bounds the rows of one call of an engine, whose growth the disk must be able to take. */
+  private static final long MAX_ROWS_PER_CALL = 1 << 16;
 
   private final OperatorContext context;
   private final Panes panes;
@@ -65,6 +69,7 @@ final class SlidingLogic implements OperatorLogic {
   private final @Nullable KeyRangeMerger rangeMerger;
   private final GroupIndex groupIndex;
   private WindowAdvance advance;
+  private @Nullable ChunkLimiter limiter;
 
   /** The groups that have closed windows since the last scan of the tables of distinct values. */
   private long deferredGroupCount;
@@ -137,6 +142,24 @@ final class SlidingLogic implements OperatorLogic {
     }
   }
 
+  /** A row of each window evicts between its windows, so it counts only if that may fail. */
+  @Override
+  public long getCreatedRowBytes() {
+    long rowBytes =
+        PARTITION_BYTES * (1 + distinctCounts.size()) * (panes.sliding().getPaneCount() - 1);
+    return merger != null || getLimiter().canEvict(MAX_ROWS_PER_CALL * rowBytes) ? 0 : rowBytes;
+  }
+
+  /** Is for the tables by window. They get their cache after the constructor. */
+  private ChunkLimiter getLimiter() {
+    if (limiter == null) {
+      List<PartitionTable> tables = new ArrayList<>(List.of(table));
+      distinctCounts.values().forEach(count -> tables.add(count.getWindowValues().getTable()));
+      limiter = new ChunkLimiter(tables);
+    }
+    return limiter;
+  }
+
   private void addRows(Rows rows) {
     Failures failures =
         context.getOptions().rules().isAtLeast(RuleVersion.V3)
@@ -152,8 +175,8 @@ final class SlidingLogic implements OperatorLogic {
       }
       Slots slots = table.findOrInsert(keys);
       aggregates.addRows(slots, arguments.withRows(numbered), false);
-      if (offset % WINDOWS_PER_EVICTION == WINDOWS_PER_EVICTION - 1) {
-        table.evictExcess();
+      if (offset < updateCount - 1) {
+        getLimiter().evictGrowth();
       }
     }
     if (!failures.isEmpty()) {
@@ -270,10 +293,8 @@ final class SlidingLogic implements OperatorLogic {
     return SlicedIo.forEach(
             paneTable.listWindows(),
             pane ->
-                SlicedIo.forEach(
-                    paneTable.planVisit(
-                        pane, (slots, keys) -> expandPane(slots, keys.get(), target)),
-                    slice -> SlicedIo.of(slice::run)))
+                paneTable.planVisit(pane, (slots, keys) -> expandPane(slots, keys.get(), target))
+                    ::getAsBoolean)
         .andThen(() -> SlicedIo.of(paneTable::clear));
   }
 
@@ -295,6 +316,7 @@ final class SlidingLogic implements OperatorLogic {
       Arrays.fill(windows, window);
       columns.set(numberColumn, Column.of(FieldType.TIMESTAMP, windows));
       target.accept(paneSlots.select(rows), new Batch(rows.length, columns));
+      getLimiter().evictGrowth();
     }
   }
 

@@ -60,6 +60,9 @@ final class ComponentBinding implements Configuration {
   /** The indexes of the objects that need an {@link ObjectBackup}. */
   final BitSet mutableObjects = new BitSet();
 
+  /** The heap of a partition's long arrays that are objects. */
+  long longArrayBytes;
+
   /** The type of each declared slot, in the order of declaration. */
   final List<String> slotNames = new ArrayList<>();
 
@@ -213,6 +216,7 @@ final class ComponentBinding implements Configuration {
     if (length <= 0) {
       throw new IllegalArgumentException("the array length " + length + " is not positive");
     }
+    longArrayBytes += length <= StateView.MAX_INLINE_ARRAY_LENGTH ? 0 : (long) Long.BYTES * length;
     return new LongArraySlot(
         declareSlot(
             "declareLongArray",

@@ -43,6 +43,9 @@ final class CustomLogic implements OperatorLogic {
   private static final int RESTORED_PARTITIONS_PER_SLICE = 4096;
   private static final int TIMERS_PER_SLICE = 4096;
 
+  /** Nothing bounds the object of a callback, so a chunk has few rows: at most 32. */
+  private static final long NEW_OBJECT_BYTES = 128 << 10;
+
   private final OperatorContext context;
   private final ComponentBinding binding;
   private final Component component;
@@ -175,6 +178,11 @@ final class CustomLogic implements OperatorLogic {
   }
 
   @Override
+  public long getCreatedRowBytes() {
+    return binding.longArrayBytes + (binding.layout.hasUserCodec() ? NEW_OBJECT_BYTES : 0);
+  }
+
+  @Override
   public void processChunk(int input, Rows rows) {
     Rows keys = context.getGate().getKeys(input, rows);
     Slots slots = isWriter[input] ? table.findOrInsert(keys.toBatch()) : table.find(keys.toBatch());
@@ -207,6 +215,9 @@ final class CustomLogic implements OperatorLogic {
         return continueSweep(timeMillis);
       }
       processQueueEntry(entry, timeMillis == Long.MAX_VALUE);
+      if (table.isSliceFull()) {
+        break;
+      }
     }
     return false;
   }
@@ -440,7 +451,7 @@ final class CustomLogic implements OperatorLogic {
     boolean isFlushDue = invocation.hasUsedOutput && hasFullOutput();
     endCallback(true);
     if (backup != null) {
-      backup.commitCallback();
+      backup.commitCallback(state);
     }
     if (isFlushDue) {
       flushOutputs(invocation.callback == Invocation.Callback.CLOSE);

@@ -1,5 +1,6 @@
 package io.sealflow.operators.custom;
 
+import com.sun.management.ThreadMXBean;
 import io.sealflow.api.Codec;
 import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.StateField;
@@ -8,6 +9,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ final class ObjectBackup {
   // plus the constant. That bounds the duration of a replay.
   private static final int REPLAY_TIME_FACTOR = 4;
   private static final long MIN_REPLAY_NANOS = 10_000_000;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** A checkpoint omits the snapshot, and restores a placeholder. */
   private static final Codec<Object> TRANSIENT_CODEC =
@@ -78,6 +82,11 @@ final class ObjectBackup {
   private @Nullable Exception codecFailure;
   private long callbackStartNanos;
 
+  /**
+   * The thread's allocation. For small objects it is that of the last commit, which saves a call.
+   */
+  private long callbackStartBytes;
+
   /** Adds a field to the layout of {@code binding}. */
   ObjectBackup(ComponentBinding binding, ScratchStore store) {
     this.store = store;
@@ -107,11 +116,19 @@ final class ObjectBackup {
         return;
       }
     }
-    callbackStartNanos = snapshot.log == null ? 0 : System.nanoTime();
+    if (snapshot.log != null) {
+      callbackStartNanos = System.nanoTime();
+      callbackStartBytes = THREADS.getCurrentThreadAllocatedBytes();
+    }
   }
 
   /** Follows a writing callback that has succeeded. */
-  void commitCallback() {
+  void commitCallback(StateView state) {
+    long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - callbackStartBytes;
+    callbackStartBytes += allocatedBytes;
+    for (int index = 0; snapshot != null && index < mutableFields.size(); index++) {
+      state.recordAllocation(mutableFields.get(index).index(), allocatedBytes);
+    }
     if (snapshot != null && snapshot.log != null) {
       snapshot.log.appendCallback(invocation);
       snapshot.remainingNanos -= System.nanoTime() - callbackStartNanos;
@@ -199,6 +216,7 @@ final class ObjectBackup {
         EncodedObject encoded = encoder.encodeObject(layout.getCodec(field), value);
         target.objects[field.index()] = encoded;
         target.byteCount += encoded.byteCount();
+        state.recordEncodedSize(field.index(), encoded.byteCount());
         hasLargeObject |= encoded.isLarge();
       }
     }
@@ -213,6 +231,7 @@ final class ObjectBackup {
       try {
         if (encoded != null) {
           state.putObject(field.index(), encoded.decodeObject(layout.getCodec(field)));
+          state.recordEncodedSize(field.index(), encoded.byteCount());
         }
       } catch (IOException | UncheckedIOException exception) {
         throw new IllegalStateException(

@@ -253,6 +253,14 @@ final class StateView implements State {
     slots.setObject(row, index, value);
   }
 
+  void recordEncodedSize(int index, long encodedBytes) {
+    slots.recordEncodedSize(row, index, encodedBytes);
+  }
+
+  void recordAllocation(int index, long allocatedBytes) {
+    slots.recordAllocation(row, index, allocatedBytes);
+  }
+
   /** Returns all bits if the partition has state, and otherwise none. */
   long getStateMask() {
     return -Long.bitCount(getWord(hasState.word()) & hasState.mask());

@@ -69,16 +69,30 @@ public class KeyedOperator implements StatefulOperator {
       visitChunks(readRows, chunk -> logic.processChunk(input, chunk));
       return;
     }
+    visitLimitedChunks(readRows, chunk -> logic.processChunk(input, chunk));
+  }
+
+  /** As {@link #visitChunks}, but bounds the growth of each chunk, and evicts between them. */
+  private void visitLimitedChunks(Rows rows, Consumer<Rows> consumer) {
+    ArrayArena arena = CHUNK_ARENA.get();
+    for (int from = 0, to; from < rows.getRowCount(); from = to) {
+      to = Math.min(rows.getRowCount(), from + getLimiter().beginChunk(logic.getCreatedRowBytes()));
+      arena.reset();
+      consumer.accept(rows.slice(from, to, arena));
+      getLimiter().endChunk(to - from);
+    }
+  }
+
+  private ChunkLimiter getLimiter() {
     if (limiter == null) {
       limiter = new ChunkLimiter(getTables().stream().map(NamedTable::table).toList());
     }
-    ArrayArena arena = CHUNK_ARENA.get();
-    for (int from = 0, to; from < readRows.getRowCount(); from = to) {
-      to = Math.min(readRows.getRowCount(), from + limiter.beginChunk());
-      arena.reset();
-      logic.processChunk(input, readRows.slice(from, to, arena));
-      limiter.endChunk(to - from);
-    }
+    return limiter;
+  }
+
+  @Override
+  public int getMaxRowCount() {
+    return getLimiter().getMaxRowCount(logic.getCreatedRowBytes());
   }
 
   private void sampleKeys(int input, Rows rows) {
@@ -120,7 +134,7 @@ public class KeyedOperator implements StatefulOperator {
     context.selectInput(0);
     Gate gate = context.getGate();
     sampler.addRows(partials.getRowCount(), row -> gate.formatKey(partials, row));
-    visitChunks(partials, logic::mergeChunk);
+    visitLimitedChunks(partials, logic::mergeChunk);
   }
 
   @Override

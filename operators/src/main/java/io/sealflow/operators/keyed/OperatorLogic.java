@@ -13,6 +13,11 @@ public interface OperatorLogic {
   /** Applies 1 to {@link Slots#CHUNK_ROW_COUNT} rows in order. */
   void processChunk(int input, Rows rows);
 
+  /** Returns the heap that a row may add to the state besides one partition of each table. */
+  default long getCreatedRowBytes() {
+    return 0;
+  }
+
   /** See {@link io.sealflow.operators.StatefulOperator#selectVersion}. */
   default void selectVersion(long version) {}
 

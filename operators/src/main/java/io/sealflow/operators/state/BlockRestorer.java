@@ -36,6 +36,9 @@ public final class BlockRestorer {
   private boolean isOverwriting;
   private boolean hasAdoptedFiles;
 
+  /** Whether an object of the next block has to be measured. */
+  private boolean hasLargeObject;
+
   /**
    * Creates a restorer.
    *
@@ -131,9 +134,16 @@ public final class BlockRestorer {
       table.find(block.keys());
     }
     Slots slots = insertKeys(block.keys(), expectedWindowSize);
-    for (FieldCopier copier : copiers) {
-      copier.copyFields(block, slots, arena);
+    copyFields(block, slots, arena);
+  }
+
+  private void copyFields(StateBlock block, Slots slots, ArrayArena arena) {
+    copiers.forEach(copier -> copier.copyFields(block, slots, arena));
+    StoredPartitions stored = table.getStore().stored;
+    if (hasLargeObject && stored != null && stored.slotCodec.hasUserCodec()) {
+      table.getStore().largeObjects.measureSlots(slots);
     }
+    hasLargeObject = false;
   }
 
   private void insertOverFiles(StateBlock block, int expectedWindowSize, ArrayArena arena) {
@@ -141,7 +151,7 @@ public final class BlockRestorer {
       return;
     }
     Slots slots = insertKeys(block.keys(), expectedWindowSize);
-    copiers.forEach(copier -> copier.copyFields(block, slots, arena));
+    copyFields(block, slots, arena);
     long[] isStored = block.words().columns().getLast().values();
     SlotStore store = table.getStore();
     for (int row = 0; row < slots.getCount(); row++) {
@@ -230,6 +240,7 @@ public final class BlockRestorer {
       StateField target = copier.findObjectTarget(index);
       if (target != null) {
         Codec<Object> codec = copier.getCodec(target);
+        hasLargeObject |= bytes.available() >= LargeObjects.MIN_BYTES;
         Object value = new StateInput(bytes, sharedStrings).readObject(codec, target.name());
         if (codec instanceof ValidatingCodec<Object> validating) {
           validating.validateValue(value);

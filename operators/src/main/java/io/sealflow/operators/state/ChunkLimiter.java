@@ -1,43 +1,74 @@
 package io.sealflow.operators.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what an operator's tables can grow between two evictions. A batch can reach more
- * partitions than the heap holds if it is long, or if they have large objects.
+ * Bounds what an operator's tables can grow between two evictions, to {@link
+ * StateCache#getMaxGrowthBytes}. A batch can reach more partitions than the heap holds if it is
+ * long, or if they are large.
  */
 public final class ChunkLimiter {
-  private static final long MAX_GROWTH_BYTES = 4 << 20;
-
   private final List<PartitionTable> tables;
 
-  /** The mean heap of a row's partitions. */
-  private long rowBytes;
+  /** Null if the tables never move to disk. */
+  private final @Nullable StateCache cache;
 
-  private long growthBytes;
+  private long chunkStartBytes;
+
+  /** What each row of the last chunk has added. */
+  private long lastRowBytes;
 
   public ChunkLimiter(List<PartitionTable> tables) {
     this.tables = tables;
+    StoredPartitions stored = tables.isEmpty() ? null : tables.getFirst().getStore().stored;
+    cache = stored == null ? null : stored.cache;
   }
 
-  /** Returns the most rows that the next chunk may have. */
-  public int beginChunk() {
-    rowBytes = 1;
+  /**
+   * Returns the rows whose partitions fit the limit, even if each is the largest on disk.
+   *
+   * @param createdRowBytes what a row may add besides one partition of each table
+   */
+  public int getMaxRowCount(long createdRowBytes) {
+    if (cache == null) {
+      return Integer.MAX_VALUE;
+    }
+    long rowBytes = 1 + createdRowBytes;
     for (PartitionTable table : tables) {
       SlotStore store = table.getStore();
       if (store.stored != null) {
-        rowBytes += Math.max(store.stored.partitionBytes, store.estimateMeanSlotBytes());
+        rowBytes += Math.max(store.stored.getMaxLoadedBytes(), store.estimateMeanSlotBytes());
       }
     }
-    return Math.clamp(MAX_GROWTH_BYTES / rowBytes, 1, Slots.CHUNK_ROW_COUNT);
+    return (int) Math.max(1, cache.getMaxGrowthBytes() / Math.max(rowBytes, lastRowBytes));
+  }
+
+  /** Returns the most rows that the next chunk may have; see {@link #getMaxRowCount}. */
+  public int beginChunk(long createdRowBytes) {
+    chunkStartBytes = cache == null ? 0 : cache.estimateBytes();
+    return Math.min(Slots.CHUNK_ROW_COUNT, getMaxRowCount(createdRowBytes));
+  }
+
+  /** Follows the rows of {@link #beginChunk}, and calls {@link #evictGrowth}. */
+  public void endChunk(int rowCount) {
+    if (cache != null) {
+      // A short chunk can add an array that later rows fill.
+      long growthBytes = cache.estimateBytes() - chunkStartBytes - cache.getMaxArrayBytes();
+      lastRowBytes = growthBytes / rowCount;
+      evictGrowth();
+    }
   }
 
   /** May evict, so no {@link Slots} of the tables may be in use. */
-  public void endChunk(int rowCount) {
-    growthBytes += rowCount * rowBytes;
-    if (growthBytes >= MAX_GROWTH_BYTES) {
-      growthBytes = 0;
+  public void evictGrowth() {
+    if (cache != null && cache.hasUnreservedGrowth()) {
       tables.forEach(PartitionTable::evictExcess);
     }
+  }
+
+  /** Returns whether evictions could write {@code byteCount} bytes. */
+  public boolean canEvict(long byteCount) {
+    return cache == null || cache.hasDiskSpace(byteCount);
   }
 }

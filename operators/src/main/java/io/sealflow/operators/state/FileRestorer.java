@@ -59,9 +59,7 @@ public final class FileRestorer {
   public SlicedIo restoreFiles(Mode mode) {
     // A new jar's codec need only read what the previous jar's codec writes.
     boolean mustDecode =
-        mode == Mode.DECODED
-            || (mode == Mode.INHERITED
-                && target.sharers.stream().anyMatch(named -> named.layout().hasUserCodec()));
+        mode == Mode.DECODED || (mode == Mode.INHERITED && target.slotCodec.hasUserCodec());
     if (mustDecode || !hasTargetFormat()) {
       return convertFiles().andThen(() -> SlicedIo.of(blocks::enableOverwriting));
     }
@@ -89,7 +87,8 @@ public final class FileRestorer {
     SortedStore source = openSource(target.keyCodec.getHashOffset());
     return new PartitionCounter(files, source, target)
         .countPartitions()
-        .andThen(() -> SlicedIo.of(() -> target.cache.closeStore(source)));
+        .andThen(() -> SlicedIo.of(() -> target.cache.closeStore(source)))
+        .andThen(() -> target.entries::measureNextFile);
   }
 
   private SlicedIo convertFiles() {

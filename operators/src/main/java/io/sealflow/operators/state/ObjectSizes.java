@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Estimates the heap of the objects in a {@link SlotStore}. An object of an unknown class is
  * opaque: a component may change it in place, so all count as the mean of a continuous sample of
- * their encodings.
+ * their encodings. The large ones of custom components add their own size; see {@link
+ * LargeObjects}.
  */
 final class ObjectSizes {
   static final long OPAQUE = -1;
@@ -62,6 +63,18 @@ final class ObjectSizes {
     return OPAQUE_HEADER_BYTES + (long) (HEAP_BYTES_PER_ENCODED_BYTE * meanEncodedBytes);
   }
 
+  long estimateObjectBytes(SlotStore store, int slot) {
+    long byteCount = 0;
+    for (int index = 0; index < store.format.objectCount(); index++) {
+      long valueBytes = estimateBytes(store.getObject(slot, index));
+      byteCount +=
+          valueBytes == OPAQUE
+              ? getMeanOpaqueBytes() + store.largeObjects.getHeapBytes(slot, index)
+              : valueBytes;
+    }
+    return byteCount;
+  }
+
   /** Encodes the opaque objects of as many random slots as {@code rowCount} probed rows pay for. */
   void sampleObjects(SlotStore store, int rowCount) {
     creditBytes += (long) CREDIT_BYTES_PER_ROW * rowCount;
@@ -74,8 +87,10 @@ final class ObjectSizes {
           (page << store.pageShift) + random.nextInt(Math.max(1, store.getPageSlotCount(page)));
       for (int index = 0; index < codecs.size(); index++) {
         Object value = store.getObject(slot, index);
-        if (value != null && estimateBytes(value) == OPAQUE) {
-          int encodedBytes = measureEncoding(codecs.get(index), value);
+        if (value != null
+            && estimateBytes(value) == OPAQUE
+            && store.largeObjects.getHeapBytes(slot, index) == 0) {
+          int encodedBytes = measureEncoding(index, value);
           sampleCount = Math.min(MAX_SAMPLE_COUNT, sampleCount + 1);
           meanEncodedBytes += (encodedBytes - meanEncodedBytes) / sampleCount;
           creditBytes -= encodedBytes;
@@ -84,10 +99,10 @@ final class ObjectSizes {
     }
   }
 
-  private static int measureEncoding(Codec<Object> codec, Object value) {
+  int measureEncoding(int index, Object value) {
     DataOutputStream output = new DataOutputStream(OutputStream.nullOutputStream());
     try {
-      codec.write(value, output);
+      codecs.get(index).write(value, output);
     } catch (IOException | RuntimeException _) {
       // The next checkpoint reports the failure, if the object is still in the state.
     }

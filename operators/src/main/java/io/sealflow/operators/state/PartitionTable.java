@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,7 +63,8 @@ public final class PartitionTable {
   /** Whether a visit in slices needs every partition to stay where it is. */
   private boolean isPinned;
 
-  /** The partitions of open windows that are only on disk. */
+  // The partitions that are only on disk: of all windows, and of the open ones.
+  private long uncachedCount;
   private long uncachedOpenCount;
 
   /** The heap that retained windows take. */
@@ -208,50 +210,39 @@ public final class PartitionTable {
     return window == null ? null : window.windowValues;
   }
 
-  /**
-   * Returns slices of a few milliseconds each, which together visit the partitions of one window.
-   */
-  public List<Runnable> planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
+  /** Returns the work of visiting the partitions of one window; see {@link WindowVisit}. */
+  public BooleanSupplier planVisit(Batch windowValues, BiConsumer<Slots, Supplier<Batch>> visitor) {
     new RangeSplitter(this, windows).isolateWindowFrom(windowValues);
     WindowTable window = windows.findTable(windowValues);
-    if (window == null) {
-      return List.of();
-    }
-    int count = (int) Math.ceilDiv(window.getCapacity() + window.uncachedCount, SLOTS_PER_SLICE);
-    return IntStream.range(0, count)
-        .<Runnable>mapToObj(
-            slice ->
-                () -> {
-                  window.pinCount += slice == 0 ? 1 : 0;
-                  accessWindow(window, Math.ceilDiv(window.getPartitionCount(), count));
-                  visitWindow(window, (double) slice / count, (slice + 1.0) / count, visitor);
-                  window.pinCount -= slice == count - 1 ? 1 : 0;
-                })
-        .toList();
+    return window == null ? () -> true : new WindowVisit(this, window, visitor);
   }
 
   /**
    * As {@link #planVisit(Batch, BiConsumer)}, but may omit the partitions that are not among {@code
    * keys}, which lack the window fields.
    */
-  public List<Runnable> planVisit(
+  public BooleanSupplier planVisit(
       Batch windowValues, Batch keys, BiConsumer<Slots, Supplier<Batch>> visitor) {
     WindowTable window = windows.findTable(windowValues);
     if (window == null || !isProbeCheaper(window, keys)) {
       return planVisit(windowValues, visitor);
     }
-    return List.of(
-        () -> {
-          accessWindow(window, window.getPartitionCount());
-          int[] found = findLiveSlots(window, keys, 0);
-          for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
-            int[] chunk =
-                Arrays.copyOfRange(
-                    found, from, Math.min(found.length, from + Slots.CHUNK_ROW_COUNT));
-            store.preserveSlots(chunk, chunk.length);
-            visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
-          }
-        });
+    return () -> {
+      accessWindow(window, window.getPartitionCount());
+      int[] found = findLiveSlots(window, keys, 0);
+      for (int from = 0; from < found.length; from += Slots.CHUNK_ROW_COUNT) {
+        int to = Math.min(found.length, from + Slots.CHUNK_ROW_COUNT);
+        visitSlots(window, Arrays.copyOfRange(found, from, to), visitor);
+      }
+      return true;
+    };
+  }
+
+  void visitSlots(WindowTable window, int[] slots, BiConsumer<Slots, Supplier<Batch>> visitor) {
+    if (slots.length > 0) {
+      store.preserveSlots(slots, slots.length);
+      visitor.accept(new Slots(store, slots), () -> readKeys(window, slots));
+    }
   }
 
   /** {@code keys} lack the window fields, which a probe of coalesced windows would need. */
@@ -288,10 +279,7 @@ public final class PartitionTable {
         from < end;
         from += Slots.CHUNK_ROW_COUNT) {
       int[] chunk = window.getLiveSlots(from, Math.min(end, from + Slots.CHUNK_ROW_COUNT), 0);
-      if (chunk.length > 0) {
-        store.preserveSlots(chunk, chunk.length);
-        visitor.accept(new Slots(store, chunk), () -> readKeys(window, chunk));
-      }
+      visitSlots(window, chunk, visitor);
     }
     if (window.uncachedCount > 0) {
       StoredScan.visitRange(getStoredPartitions(), window, fromFraction, toFraction, visitor);
@@ -313,10 +301,13 @@ public final class PartitionTable {
         + (store.stored == null ? 0 : store.stored.entries.getBufferBytes());
   }
 
+  /** The heap includes that of the scratch tables. */
   public StateStatistics getStatistics() {
     StoredPartitions stored = store.stored;
+    long scratchBytes =
+        scratchTables.stream().mapToLong(each -> each.table().getStatistics().memoryBytes()).sum();
     return new StateStatistics(
-        stored == null ? estimateCacheBytes() : stored.estimateHeapBytes(),
+        scratchBytes + (stored == null ? estimateCacheBytes() : stored.estimateHeapBytes()),
         stored == null ? 0 : stored.entries.getDiskBytes(),
         probeCount,
         stored == null ? 0 : stored.missCount);
@@ -330,6 +321,15 @@ public final class PartitionTable {
     if (store.stored != null) {
       store.stored.cache.evictExcess(store.stored);
     }
+  }
+
+  /** Returns whether a sliced task must return, so that its engine can evict or wait. */
+  public boolean isSliceFull() {
+    return store.stored != null && store.stored.cache.isSliceFull();
+  }
+
+  boolean hasUncachedPartitions() {
+    return uncachedCount > 0;
   }
 
   /** Returns what {@link #estimateBytes} would add if the partitions on disk were loaded. */
@@ -397,6 +397,7 @@ public final class PartitionTable {
   /** Adds to the partitions of {@code window} that are only on disk. */
   void countUncached(WindowTable window, long deltaCount) {
     window.uncachedCount += deltaCount;
+    uncachedCount += deltaCount;
     uncachedOpenCount += window.isRetained ? 0 : deltaCount;
   }
 
@@ -458,8 +459,8 @@ public final class PartitionTable {
     finder = new SlotFinder(this, store);
     absentWindow = new WindowTable(Batch.of(1), store);
     windows.getTables().forEach(WindowTable::resetDerivedState);
-    uncachedOpenCount =
-        windows.getTables().stream().mapToLong(window -> window.uncachedCount).sum();
+    uncachedCount = windows.getTables().stream().mapToLong(window -> window.uncachedCount).sum();
+    uncachedOpenCount = uncachedCount;
     retainedBytes = 0;
   }
 

@@ -26,6 +26,7 @@ final class SlotCodec {
   private final int[] words;
   private final long[] masks;
   private final List<Codec<Object>> codecs;
+  private final boolean hasUserCodec;
 
   SlotCodec(List<NamedTable> sharers) {
     store = sharers.getFirst().table().getStore();
@@ -39,6 +40,11 @@ final class SlotCodec {
             .toArray();
     masks = columns.stream().mapToLong(Map.Entry::getValue).toArray();
     codecs = sharers.getFirst().layout().getCodecs();
+    hasUserCodec = sharers.stream().anyMatch(named -> named.layout().hasUserCodec());
+  }
+
+  boolean hasUserCodec() {
+    return hasUserCodec;
   }
 
   int getWordCount() {
@@ -77,10 +83,14 @@ final class SlotCodec {
       for (int index = 0; index < codecs.size(); index++) {
         InputStream bytes = openObject(input, value);
         if (bytes != null) {
+          int encodedBytes = bytes.available();
           store.setObject(
               slot,
               index,
               new StateInput(bytes, sharedStrings).readObject(codecs.get(index), "state"));
+          if (hasUserCodec) {
+            store.largeObjects.recordSize(slot, index, encodedBytes);
+          }
         }
       }
     } catch (IOException exception) {

@@ -43,6 +43,7 @@ final class SlotStore {
   final int slotMask;
   final KeyStrings keyStrings;
   final CacheFlags flags = new CacheFlags();
+  final LargeObjects largeObjects = new LargeObjects(this);
 
   /** Null unless the table belongs to a {@link StateCache}. */
   @Nullable StoredPartitions stored;
@@ -101,7 +102,7 @@ final class SlotStore {
   private long slotCount;
 
   // The heap of the objects of known size and of all references, and the number of other objects.
-  private final ObjectSizes objectSizes;
+  final ObjectSizes objectSizes;
   private long[] pageObjectBytes = new long[1];
   private int[] pageOpaqueCounts = new int[1];
   private long objectBytes;
@@ -301,6 +302,7 @@ final class SlotStore {
     objectPages[page] = null;
     owners[page] = null;
     keyStrings.freePage(page);
+    largeObjects.freePage(page);
     freePageNumbers.push(page);
   }
 
@@ -439,12 +441,7 @@ final class SlotStore {
   }
 
   long estimateSlotBytes(int slot) {
-    long byteCount = estimateBytes(1, 0);
-    for (int index = 0; index < objectStride; index++) {
-      long valueBytes = ObjectSizes.estimateBytes(getObject(slot, index));
-      byteCount += valueBytes == ObjectSizes.OPAQUE ? objectSizes.getMeanOpaqueBytes() : valueBytes;
-    }
-    return byteCount;
+    return estimateBytes(1, 0) + objectSizes.estimateObjectBytes(this, slot);
   }
 
   /** Returns false if all objects in the page of {@code slot} are null. */
@@ -472,6 +469,7 @@ final class SlotStore {
     countObject(page, objects[position], -1);
     countObject(page, value, 1);
     objects[position] = value;
+    largeObjects.onReplacement(slot, index, value);
   }
 
   void clearSlot(int slot) {
@@ -491,6 +489,7 @@ final class SlotStore {
         stride - format.keyStringCount());
     for (int index = 0; index < format.firstKeyObject() && mayHaveObjects(source); index++) {
       setObject(target, index, getObject(source, index));
+      largeObjects.copySize(source, target, index);
     }
     keyStrings.copyStrings(source, target);
     flags.setFlags(target, flags.getFlags(source));

@@ -184,6 +184,16 @@ public final class Slots {
     store.getOwner(slots[row]).removeSlot(slots[row]);
   }
 
+  /** Records the present size of the encoding of a component's object. */
+  public void recordEncodedSize(int row, int index, long encodedBytes) {
+    store.largeObjects.recordSize(slots[row], index, encodedBytes);
+  }
+
+  /** Records that a callback may have added {@code allocatedBytes} to a component's object. */
+  public void recordAllocation(int row, int index, long allocatedBytes) {
+    store.largeObjects.recordAllocation(slots[row], index, allocatedBytes);
+  }
+
   /** Records that an object of the row's partition has grown in place. */
   void addObjectBytes(int row, long deltaBytes) {
     store.addObjectBytes(slots[row] >>> pageShift, deltaBytes);

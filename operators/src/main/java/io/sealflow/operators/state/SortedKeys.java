@@ -36,9 +36,10 @@ public final class SortedKeys {
       sorter = new KeySorter(table.getStoredPartitions());
     }
     if (sorter != null) {
+      long partitionBytes = table.getStoredPartitions().getMaxLoadedBytes();
       for (Batch batch : batches) {
         for (int row = 0; row < batch.rowCount(); row++) {
-          sorter.addKey(batch, row, table.getStoredPartitions().partitionBytes);
+          sorter.addKey(batch, row, partitionBytes);
         }
       }
       batches.clear();

@@ -64,6 +64,11 @@ public final class StateCache implements AutoCloseable {
   /** A table grows by at most this share of the pool at a time. */
   private static final int ARRAY_DIVISOR = 256;
 
+  // What the tables may grow without an eviction: a share of the pool, within these bounds.
+  private static final int GROWTH_DIVISOR = 8;
+  private static final long MIN_GROWTH_BYTES = 256 << 10;
+  private static final long MAX_GROWTH_BYTES = 4 << 20;
+
   private final Disk directory;
   private final MemoryBudget budget;
   private final MemoryReservation reservation;
@@ -71,6 +76,11 @@ public final class StateCache implements AutoCloseable {
   private final RunDirectory temporaryFiles;
   private final List<StoredPartitions> tables = new ArrayList<>();
   private final List<SortedStore> stores = new ArrayList<>();
+
+  private long sliceStartBytes;
+
+  /** Whether the disk had no space for the last eviction. */
+  private boolean isEvictionRefused;
 
   private boolean isHandoverPending;
   private boolean isFlushing;
@@ -112,6 +122,32 @@ public final class StateCache implements AutoCloseable {
   /** Tells the pool the present size. */
   public void updateReservation() {
     reservation.setBytes(estimateBytes());
+  }
+
+  /** Marks a point at which the engine's host may have paused it. */
+  public void beginSlice() {
+    sliceStartBytes = estimateBytes();
+  }
+
+  /** Returns whether the tables have grown so much since then that the engine must return. */
+  boolean isSliceFull() {
+    return estimateBytes() - sliceStartBytes >= getMaxGrowthBytes();
+  }
+
+  /** Returns whether further rows must wait for the next slice, because nothing can be evicted. */
+  public boolean isGrowthBlocked() {
+    return isEvictionRefused && isSliceFull();
+  }
+
+  boolean hasUnreservedGrowth() {
+    return estimateBytes() - reservation.getBytes() >= getMaxGrowthBytes() / 2;
+  }
+
+  long getMaxGrowthBytes() {
+    return Math.clamp(
+        reservation.getPool().getCapacityBytes() / GROWTH_DIVISOR,
+        MIN_GROWTH_BYTES,
+        MAX_GROWTH_BYTES);
   }
 
   /**
@@ -208,6 +244,7 @@ public final class StateCache implements AutoCloseable {
         Math.min(
             -pool.getFreeBytes() - pool.getCapacityBytes() / OVERCOMMIT_DIVISOR,
             reservation.getBytes() - pool.getCapacityBytes() / MIN_SHARE_DIVISOR);
+    isEvictionRefused = false;
     if (excessBytes == 0) {
       budget.cancelSpillRequest(directory);
       if (pool.getFreeBytes() >= 0 || urgentBytes <= 0) {
@@ -226,6 +263,7 @@ public final class StateCache implements AutoCloseable {
         excessBytes == 0
             ? hasDiskSpace(byteCount)
             : budget.requestSpillSpace(directory, byteCount + files.getCompactionReserveBytes());
+    isEvictionRefused = !hasSpace;
     return hasSpace ? byteCount : 0;
   }
 

@@ -114,6 +114,14 @@ final class StoredPartitions {
     return table.estimateCacheBytes() + table.getStore().estimateOverheadBytes() + queueBytes;
   }
 
+  /** Returns the most heap that the load of one partition can take. */
+  long getMaxLoadedBytes() {
+    return table.getStore().getSlotBytes()
+        + (table.hasUncachedPartitions()
+            ? (long) ObjectSizes.HEAP_BYTES_PER_ENCODED_BYTE * entries.getMaxValueBytes()
+            : 0);
+  }
+
   static int getBucket(long hash) {
     return (int) (hash / HASHES_PER_BUCKET);
   }

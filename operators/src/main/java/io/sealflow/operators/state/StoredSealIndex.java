@@ -135,7 +135,7 @@ final class StoredSealIndex {
       public EntryChunk get() {
         List<byte[]> indexKeys = new ArrayList<>();
         List<byte[]> storedKeys = new ArrayList<>();
-        long maxCount = stored.cache.getBatchBytes() / Math.max(1, stored.partitionBytes);
+        long maxCount = stored.cache.getBatchBytes() / stored.getMaxLoadedBytes();
         for (int count = Math.clamp(maxCount, 1, Slots.CHUNK_ROW_COUNT);
             count > 0 && !ranges.isEmpty();
             count--) {

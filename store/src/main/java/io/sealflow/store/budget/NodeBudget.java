@@ -223,6 +223,14 @@ public final class NodeBudget implements MemoryBudget {
     return growthBytes > Math.max(MIN_STEP_GROWTH_BYTES, shareBytes);
   }
 
+  /**
+   * As {@link #awaitsEvictionSpace}, during a restore. The limit is higher, so that what an engine
+   * had in memory when it began to wait can be restored, and can reach the step that frees it.
+   */
+  public boolean awaitsEvictionSpaceInRestore(Disk spillDirectory) {
+    return isStatePoolFull() && awaitsEvictionSpace(spillDirectory);
+  }
+
   @Override
   public void addReleasedBytes(long deltaBytes) {
     releasedBytes += deltaBytes;
