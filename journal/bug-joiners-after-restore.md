@@ -14,6 +14,7 @@ Found by an independent model-run test, `restore-closes-window-without-joiner`. 
 **Wrong guess: holding the steps is enough.** The simulated test passed, and the case still failed. A joining lease gets a floor at what the others have sealed, and the test's source had no timeout, so no floor.
 There is now no floor while a delay or a resend is pending.
 
-**Cost.** Windows close 10 s to 1 min after the last member has opened again. A joiner that comes later than that is still refused, with an error.
+**Cost.** Windows close 10 to 25 s after the last member has opened again. A first version waited up to a minute without a word in the status, and an independent test saw `consume` give up after its 30 s.
+The status and `explain` now name the wait. A joiner that comes later than that is still refused, with an error.
 
-**Test.** `JoinerAfterRestoreTest`, whose eight combinations failed before. `AutoSealAfterRestoreTest` had assumed that a source passes the restore within 5 s, and now waits for that.
+**Test.** `JoinerAfterRestoreTest`, whose eight combinations failed before. `AutoSealAfterRestoreTest` and `RestoredPipelineTest` had assumed that a step follows within 5 and 2 s, and now wait for it.

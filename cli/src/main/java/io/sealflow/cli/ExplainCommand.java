@@ -197,6 +197,9 @@ final class ExplainCommand implements Callable<Integer> {
     } else if (!awaited.isEmpty()) {
       output.printf("Waiting for %d of %d producers:%n", awaited.size(), members.size());
       ProducerTable.printProducers(output, awaited);
+    } else if (explanation.awaitsJoiners()) {
+      output.println(
+          "All members have sealed it, but the source first waits for producers that joined after the restore point.");
     } else if (!expired.isEmpty()) {
       output.println(
           "All members have sealed it, but time closes only up to the wall clock until these expired"

@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.seal.SealMap;
@@ -54,6 +55,25 @@ class JoinerAfterRestoreTest {
     assertThat(cluster.waitFor(joiner.send(List.of(1000L, 1L, 1L)))).isZero();
     sealFirstHour(joiner);
     cluster.waitUntil(this::isFirstHourClosed);
+  }
+
+  @Test
+  void statusAndExplanationNameTheDelayWhileItHoldsWindows() {
+    cluster.deployPipeline(HourlyTotalsJob.PIPELINE.replace("never", "5m"));
+    cluster.createBackup();
+    cluster.restoreNodes();
+    MEMBERS.forEach(name -> sealFirstHour(openProducer(name)));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    AdminClient admin = cluster.client.getAdminClient();
+
+    assertThat(cluster.waitFor(admin.getProblems(ArchivedCluster.TIMEOUT)))
+        .singleElement()
+        .asString()
+        .contains("stay open for 25 s");
+    assertThat(cluster.waitFor(admin.explainSeal("events", null, 1)).awaitsJoiners()).isTrue();
+
+    cluster.waitFor(admin.waitUntilDrained(Duration.ofSeconds(10)));
+    assertThat(cluster.waitFor(admin.getProblems(ArchivedCluster.TIMEOUT))).isEmpty();
   }
 
   @Test

@@ -156,6 +156,7 @@ class RestoredPipelineTest extends PoisonFixture {
     simulation.runFor(Duration.ofSeconds(5));
     await(last.send(List.of(lostMillis - 1, 3L)));
     await(last.flushAutoSeal());
+    await(admin.waitUntilDrained(TIMEOUT));
 
     assertThat(readColumn("counts", "event_count")).containsExactly(3L, 1L);
   }

@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.ArchiveRequests.ConfirmResend;
+import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Ends the {@link PendingResend} of each member that has resent, finished or left, and each {@link
@@ -28,7 +30,9 @@ import java.util.concurrent.TimeUnit;
 public final class ResendTracker {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long MIN_JOINER_DELAY_MILLIS = 10_000;
-  private static final long MAX_JOINER_DELAY_MILLIS = 60_000;
+
+  /** Less than the time after which commands take a pending step for a stall. */
+  private static final long MAX_JOINER_DELAY_MILLIS = 25_000;
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -48,6 +52,33 @@ public final class ResendTracker {
                 context.getStore(), call, transaction -> confirmResend(request, transaction)));
     context.getLoop().scheduleRepeating(PERIOD, this::deleteObsoleteRecords);
     context.getLoop().scheduleRepeating(PERIOD, this::deleteElapsedDelays);
+    context.getProblems().addFinder(Problem.Kind.ARCHIVE, this::findDelayedSources);
+  }
+
+  /** Names the sources that would close something without their delay. */
+  private Stream<String> findDelayedSources() {
+    long wallClockMillis = context.getLoop().getWallClockMillis();
+    return progress.getSources().stream()
+        .filter(source -> JoinerDelay.isDelayed(metadata, source.getIndex()))
+        .filter(
+            source ->
+                !metadata
+                    .getClosure(source.getIndex())
+                    .region()
+                    .covers(source.getClosableRegion(wallClockMillis)))
+        .map(
+            source ->
+                "Windows of source '%s' stay open for %d s after the restore and after each member has opened, so that producers which joined after the restore point can resend. Start those now."
+                    .formatted(
+                        source.getSource().name(),
+                        TimeUnit.MILLISECONDS.toSeconds(getDelayMillis(source))));
+  }
+
+  private static long getDelayMillis(SourceProgress source) {
+    return Math.clamp(
+        source.getSource().sessionTimeoutMillis(),
+        MIN_JOINER_DELAY_MILLIS,
+        MAX_JOINER_DELAY_MILLIS);
   }
 
   /** The timeouts start once enough ingest nodes have their logs for a producer to open. */
@@ -59,11 +90,7 @@ public final class ResendTracker {
     long nowNanos = context.getLoop().getMonotonicNanos();
     Transaction transaction = context.getStore().beginTransaction();
     for (JoinerDelay delay : metadata.getRecords(RecordKey.Kind.JOINER_DELAY, JoinerDelay.class)) {
-      long timeoutMillis =
-          Math.clamp(
-              progress.getSources().get(delay.source()).getSource().sessionTimeoutMillis(),
-              MIN_JOINER_DELAY_MILLIS,
-              MAX_JOINER_DELAY_MILLIS);
+      long timeoutMillis = getDelayMillis(progress.getSources().get(delay.source()));
       if (nowNanos - delayStartNanos.computeIfAbsent(delay, _ -> nowNanos)
           >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
         transaction.delete(delay.getKey());

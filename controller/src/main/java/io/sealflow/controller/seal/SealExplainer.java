@@ -6,6 +6,7 @@ import io.sealflow.protocol.control.SealExplanation;
 import io.sealflow.protocol.control.SealExplanation.Agreement;
 import io.sealflow.protocol.control.SealExplanation.ProducerStatus;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.JoinerDelay;
 import io.sealflow.protocol.metadata.MembershipChange;
 import io.sealflow.protocol.seal.SealKey;
 import io.sealflow.protocol.seal.SealMap;
@@ -38,7 +39,8 @@ public final class SealExplainer {
             .map(producer -> createStatus(producer, request, closedBefore))
             .toList(),
         isClosed ? findAgreement(source, request) : null,
-        source.getSource().isSelfSealing());
+        source.getSource().isSelfSealing(),
+        JoinerDelay.isDelayed(metadata, source.getIndex()));
   }
 
   private static long getTime(SealMap region, ExplainSeal request) {

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param producers the present and former members
  * @param agreement null if the partition is open, or was closed before the retained history of the
  *     producer set
+ * @param awaitsJoiners whether a restored source waits for producers that its restore point lacks
  */
 public record SealExplanation(
     boolean closed,
@@ -18,7 +20,8 @@ public record SealExplanation(
     long membershipVersion,
     List<ProducerStatus> producers,
     @Nullable Agreement agreement,
-    boolean isSelfSealing) {
+    boolean isSelfSealing,
+    @SinceRevision(5) boolean awaitsJoiners) {
   public List<ProducerStatus> getProducers(ProducerRecord.State state) {
     return producers.stream().filter(producer -> producer.state() == state).toList();
   }
