@@ -181,7 +181,7 @@ public final class AdminClient {
    */
   public CompletableFuture<List<LogPosition>> waitUntilDrained(Duration timeout) {
     DrainCheck drain = new DrainCheck();
-    BacklogCheck backlog = new BacklogCheck(loop, null, ControllerClient.NO_TIMEOUT);
+    BacklogCheck backlog = new BacklogCheck(loop, null, ControllerClient.NO_TIMEOUT, false);
     return pollNodes(
         timeout,
         "the pipeline had not drained",
@@ -200,10 +200,15 @@ public final class AdminClient {
    */
   public CompletableFuture<List<LogPosition>> waitUntilProcessed(
       String sink, Duration stallTimeout) {
+    return waitUntilProcessed(sink, stallTimeout, false);
+  }
+
+  CompletableFuture<List<LogPosition>> waitUntilProcessed(
+      String sink, Duration stallTimeout, boolean omitsHeldInput) {
     return pollNodes(
         ControllerClient.NO_TIMEOUT,
         "the input was not processed",
-        new BacklogCheck(loop, sink, stallTimeout)::examineRound);
+        new BacklogCheck(loop, sink, stallTimeout, omitsHeldInput)::examineRound);
   }
 
   /**

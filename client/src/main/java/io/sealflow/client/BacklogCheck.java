@@ -37,6 +37,7 @@ final class BacklogCheck {
   private final EventLoop loop;
   private final @Nullable String sink;
   private final Duration stallTimeout;
+  private final boolean omitsHeldInput;
   private final Set<Integer> stages = new TreeSet<>();
   private final Map<Integer, SavedInputCheck> sources = new TreeMap<>();
   private final Map<LogId, Long> requiredEnds = new TreeMap<>();
@@ -49,7 +50,9 @@ final class BacklogCheck {
   private long lastProgressNanos;
 
   /** A null {@code sink} stands for all sinks. */
-  BacklogCheck(EventLoop loop, @Nullable String sink, Duration stallTimeout) {
+  BacklogCheck(
+      EventLoop loop, @Nullable String sink, Duration stallTimeout, boolean omitsHeldInput) {
+    this.omitsHeldInput = omitsHeldInput;
     this.loop = loop;
     this.sink = sink;
     this.stallTimeout = stallTimeout;
@@ -121,7 +124,7 @@ final class BacklogCheck {
         }
       }
       sourceIndexes.forEach(
-          index -> sources.putIfAbsent(index, new SavedInputCheck(index, cluster)));
+          index -> sources.putIfAbsent(index, new SavedInputCheck(index, cluster, omitsHeldInput)));
     }
   }
 

@@ -85,7 +85,8 @@ final class DrainCheck {
   private static @Nullable String findPendingSource(
       ClusterStatus cluster, Map<Integer, NodeStatus> nodes) {
     return IntStream.range(0, cluster.sources().size())
-        .mapToObj(source -> new SavedInputCheck(source, cluster).examineRound(cluster, nodes))
+        .mapToObj(
+            source -> new SavedInputCheck(source, cluster, false).examineRound(cluster, nodes))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);

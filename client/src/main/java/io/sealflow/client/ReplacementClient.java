@@ -187,7 +187,8 @@ public final class ReplacementClient {
 
   /**
    * Resumes the shards that a poison record has stopped with the new jars, and waits until they
-   * have processed their backlog, so that they can reach a barrier.
+   * have processed their backlog, so that they can reach a barrier. Held input follows that
+   * barrier.
    *
    * @param canRepeat whether to correct again if a shard stops at another record. The old jars may
    *     find one among the rows that a fold has collected
@@ -213,7 +214,9 @@ public final class ReplacementClient {
                               waitUntilAlarmsEnd(
                                   loop.getMonotonicNanos() + ALARM_TIMEOUT.toNanos()));
               for (Sink sink : status.requireDeployment().topology().sinks()) {
-                result = result.thenCompose(done -> admin.waitUntilProcessed(sink.name(), timeout));
+                result =
+                    result.thenCompose(
+                        done -> admin.waitUntilProcessed(sink.name(), timeout, true));
               }
               CompletableFuture<Done> attempt = result.thenApply(done -> new Done());
               return !canRepeat

@@ -22,6 +22,7 @@ final class SavedInputCheck {
 
   private final int source;
   private final int logCount;
+  private final boolean omitsHeldInput;
 
   /** Upper bounds of the entries that were acknowledged before the first round. */
   private final Map<LogId, Long> ends = new TreeMap<>();
@@ -32,7 +33,9 @@ final class SavedInputCheck {
   private SealMap closable = SealMap.FULL;
   private @Nullable Long step;
 
-  SavedInputCheck(int source, ClusterStatus cluster) {
+  /** With {@code omitsHeldInput}, the events and seals that wait for a replacement do not count. */
+  SavedInputCheck(int source, ClusterStatus cluster, boolean omitsHeldInput) {
+    this.omitsHeldInput = omitsHeldInput;
     this.source = source;
     logCount = cluster.sources().get(source).logs().size();
   }
@@ -48,7 +51,9 @@ final class SavedInputCheck {
       return reason;
     }
     ClusterStatus.PendingStep pending = status.pendingStep();
-    if (pending != null) {
+    if (omitsHeldInput && !status.readLimits().isEmpty()) {
+      ends.replaceAll((log, end) -> Math.min(end, status.readLimits().getOrDefault(log, end)));
+    } else if (pending != null) {
       // Later marks must not extend the wait, and a join may shorten it.
       closable = closable.intersect(pending.closable());
       if (!pending.closed().covers(closable)) {

@@ -44,6 +44,7 @@ final class ArchiveBuilder {
   private final Bundle bundle;
   private final Topology topology;
   private final List<List<Increment>> increments = new ArrayList<>();
+  private final List<MetadataRecord> addedRecords = new ArrayList<>();
   private long clockMillis;
   private long offset;
 
@@ -73,6 +74,10 @@ final class ArchiveBuilder {
         .join();
   }
 
+  void addRecord(MetadataRecord record) {
+    addedRecords.add(record);
+  }
+
   void addIncrement(int source, SealMap closed, List<EntryObject> objects) {
     increments.get(source).add(new Increment(++clockMillis, closed, objects));
   }
@@ -88,13 +93,15 @@ final class ArchiveBuilder {
                     new SourceClosure(
                         source, increments.get(source).getLast().closed(), new long[0], 0))
             .toList();
+    List<MetadataRecord> records = new ArrayList<>(List.of(deployment, new ClusterIdentity(1)));
+    records.addAll(addedRecords);
     var point =
         new RestorePoint(
             ID,
             CardEvents.START,
             clockMillis,
             HistoryPosition.UNKNOWN,
-            writeSnapshot(".0", List.of(deployment, new ClusterIdentity(1)), closures),
+            writeSnapshot(".0", records, closures),
             writeSnapshot(".1", chunks, List.of()),
             List.of(),
             Map.of(),

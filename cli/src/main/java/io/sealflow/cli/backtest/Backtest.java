@@ -40,6 +40,7 @@ public final class Backtest {
   private final Archive archive;
   private final CompiledPipeline compiled;
   private final List<ArchivedSource> sources;
+  private final ArchivedSkips skips;
   private final PrintWriter progress;
 
   /** Reads the latest restore point, and throws unless it has the input of {@code bundle}. */
@@ -49,6 +50,7 @@ public final class Backtest {
     archive = new Archive(store);
     ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
     Bundle inherited = archived.inheritRules(bundle);
+    skips = ArchivedSkips.select(archived.metadata(), bundle);
     sources =
         StoredPlans.read(inherited).topology().sources().stream()
             .map(source -> archived.openSource(source, selection))
@@ -81,6 +83,7 @@ public final class Backtest {
                     spillDirectory.openDisk(),
                     PIPELINE_MEMORY_BYTES,
                     CallbackPolicy.DEFAULT_TIMEOUT,
+                    skips,
                     files::appendBatch));
         ExecutorService evaluators = Executors.newFixedThreadPool(THREAD_COUNT)) {
       long eventCount =

@@ -50,7 +50,11 @@ public final class StatusRedaction {
 
   private static SourceStatus redactSource(SourceStatus source) {
     return new SourceStatus(
-        source.lastStep(), redactStep(source.pendingStep()), source.openSegments(), source.logs());
+        source.lastStep(),
+        redactStep(source.pendingStep()),
+        source.openSegments(),
+        source.logs(),
+        source.readLimits());
   }
 
   /** Without the keys, the reader has to wait until no step is pending at all. */

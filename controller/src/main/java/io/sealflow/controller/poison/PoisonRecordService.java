@@ -186,7 +186,12 @@ public final class PoisonRecordService {
     transaction.require(placement.getKey());
     List<Decision> decisions = new ArrayList<>(getDecisions(placement));
     decisions.add(decision);
-    transaction.put(new PoisonDecisions(placement.stage(), placement.shard(), decisions));
+    transaction.put(
+        new PoisonDecisions(
+            placement.stage(),
+            placement.shard(),
+            decisions,
+            PoisonDecisions.getInheritedSkips(metadata, placement.stage(), placement.shard())));
   }
 
   /** Returns the stops by node, without those that precede the latest decision. */

@@ -81,7 +81,7 @@ public final class ReplacementService {
         StartReplacement.class,
         (request, call) ->
             CallTransactions.commitAndReply(
-                store, call, transaction -> startReplacement(request, transaction)));
+                store, call, transaction -> startReplacement(request, false, transaction)));
     context.setCallHandler(
         SetRetentions.class,
         (request, call) ->
@@ -231,7 +231,7 @@ public final class ReplacementService {
     return new Done();
   }
 
-  Done startReplacement(StartReplacement request, Transaction transaction) {
+  Done startReplacement(StartReplacement request, boolean keepsSkips, Transaction transaction) {
     TopologyLookup.requireDeployment(metadata);
     Replacement latest = metadata.getReplacement();
     if (latest != null && latest.id() == request.id()) {
@@ -263,7 +263,8 @@ public final class ReplacementService {
             request.sourcesSealedAhead(),
             Barrier.ORIGIN,
             List.of(),
-            ""));
+            "",
+            keepsSkips));
     return new Done();
   }
 

@@ -318,6 +318,7 @@ public final class ReshardingCoordinator {
                   starts.stream().mapToLong(ShardPosition::step).toArray(),
                   ends))
           .put(new StageHandover(stage, starts, true));
+      SkipInheritance.storeSkips(metadata, topology, stage, parents.getChildren(), transaction);
     }
     // Rewriting a placement makes a concurrent move fail, which would lose a final checkpoint.
     for (ShardPlacement parent : parents.getPlacements()) {

@@ -245,7 +245,7 @@ public final class RuleUpgrader {
     List<Consumer<Transaction>> changes = new ArrayList<>();
     chunks.forEach(chunk -> changes.add(transaction -> service.storeChunk(chunk, transaction)));
     changes.add(
-        transaction -> service.startReplacement(createRequest(planned, chunks), transaction));
+        transaction -> service.startReplacement(createRequest(planned, chunks), true, transaction));
     return changes;
   }
 

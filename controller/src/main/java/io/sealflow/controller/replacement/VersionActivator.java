@@ -13,6 +13,7 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.EndedTopology;
 import io.sealflow.protocol.metadata.Handover;
+import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.Replacement;
@@ -87,6 +88,12 @@ public final class VersionActivator {
     // A move would leave a barrier checkpoint on a node that is no longer asked for it.
     metadata.getActivePlacements().forEach(placement -> transaction.require(placement.getKey()));
     placer.placeVersion(topology, version, transaction);
+    if (replacement.keepsSkips()) {
+      for (int stage : version.stages().toList()) {
+        IdRange shards = new IdRange(0, topology.stages().get(stage).shardCount());
+        SkipInheritance.storeSkips(metadata, topology, stage, shards, transaction);
+      }
+    }
     BundleStore.deleteOtherBundles(metadata, Set.of(version.fingerprint()), transaction);
   }
 

@@ -16,6 +16,7 @@ import io.sealflow.protocol.log.ProducerProgress;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ArchivedMarkPage;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.MetadataChange;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -270,11 +271,16 @@ public final class SealProgress {
         openSegments.put(log.log(), segment);
       }
     }
+    Map<LogId, Long> readLimits = new TreeMap<>();
+    if (HeldSources.findHold(metadata, source.getIndex()) != null) {
+      logs.forEach(log -> readLimits.put(log.log(), HeldSources.getReadLimit(metadata, log.log())));
+    }
     return new ClusterStatus.SourceStatus(
         closure.lastStep(),
         closure.region().covers(closable) ? null : createPendingStep(closable, closure),
         openSegments,
-        logs);
+        logs,
+        readLimits);
   }
 
   /** Archived marks can exceed the size of a message. A superset only extends a caller's wait. */

@@ -23,7 +23,7 @@ class StatusRedactionTest {
     SealMap sealed = SealMap.ofRanges(List.of(KeyRange.of(CARD, CARD)), 1000);
     var source =
         new ClusterStatus.SourceStatus(
-            1, new ClusterStatus.PendingStep(sealed, SealMap.EMPTY), Map.of(), List.of());
+            1, new ClusterStatus.PendingStep(sealed, SealMap.EMPTY), Map.of(), List.of(), Map.of());
     ClusterStatus status =
         new ClusterStatus(
             1,

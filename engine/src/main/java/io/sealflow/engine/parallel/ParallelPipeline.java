@@ -2,6 +2,7 @@ package io.sealflow.engine.parallel;
 
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.engine.CallbackFilter;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.MemoryBudget;
@@ -44,6 +45,7 @@ public final class ParallelPipeline implements AutoCloseable {
    * @param memoryLimitBytes for the rows that wait for seals. Cached state may take as much again,
    *     and the rows between stages a part of that
    * @param callbackTimeout as in {@link CallbackPolicy}
+   * @param callbackFilter used by all threads
    * @param listener receives each emitted batch on its shard's thread, and must not retain it
    */
   public record Settings(
@@ -51,6 +53,7 @@ public final class ParallelPipeline implements AutoCloseable {
       Disk directory,
       long memoryLimitBytes,
       @Nullable Duration callbackTimeout,
+      CallbackFilter callbackFilter,
       BiConsumer<LogId, Batch> listener) {}
 
   private record Worker(ExecutorService thread, List<ShardRunner> runners) {}
@@ -83,7 +86,7 @@ public final class ParallelPipeline implements AutoCloseable {
     int threadCount = Math.clamp(shardCount, 1, settings.threadCount());
     var policy =
         new CallbackPolicy(
-            settings.callbackTimeout(), List.of(), null, failure::completeExceptionally);
+            settings.callbackTimeout(), settings.callbackFilter(), failure::completeExceptionally);
     List<ShardRunner.Resources> resources = new ArrayList<>();
     // As on a worker, only one thread uses the static fields of a custom class.
     List<CompiledPipeline> copies =

@@ -4,10 +4,12 @@ import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.Deployment;
+import io.sealflow.protocol.metadata.HeldSources;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +86,14 @@ public record ClusterStatus(
    * @param pendingStep null unless the known marks close more than the committed steps
    * @param openSegments those of the logs that have a writer or are being recovered
    * @param logs by producer index
+   * @param readLimits empty unless the source is held; see {@link HeldSources#getReadLimit}
    */
   public record SourceStatus(
       long lastStep,
       @Nullable PendingStep pendingStep,
       Map<LogId, WrittenLog.Segment> openSegments,
-      List<AdminRequests.SourceLogStatus> logs) {}
+      List<AdminRequests.SourceLogStatus> logs,
+      @SinceRevision(value = 5, isOptional = true) Map<LogId, Long> readLimits) {}
 
   /** What the known marks allow to close, and a part of what steps have closed. */
   public record PendingStep(SealMap closable, SealMap closed) {}

@@ -9,9 +9,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** How operators have resolved the poison records of a shard, for all its replicas. */
-public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
+/**
+ * How operators have resolved the poison records of a shard, for all its replicas.
+ *
+ * @param inheritedSkips the records that the shard skips from its start, because its predecessors
+ *     skipped all equal ones. They are stored with its first placement, and never change
+ */
+public record PoisonDecisions(
+    int stage,
+    int shard,
+    List<Decision> decisions,
+    @SinceRevision(INHERITANCE_LEVEL) List<PoisonRecord> inheritedSkips)
     implements MetadataRecord {
+  /** The first feature level that has {@link #inheritedSkips}. */
+  public static final int INHERITANCE_LEVEL = 5;
+
   /**
    * One decision.
    *
@@ -86,10 +98,32 @@ public record PoisonDecisions(int stage, int shard, List<Decision> decisions)
     return stored == null ? List.of() : stored.decisions;
   }
 
+  public static List<PoisonRecord> getInheritedSkips(
+      ClusterMetadata metadata, int stage, int shard) {
+    PoisonDecisions stored = metadata.getRecord(getKey(stage, shard), PoisonDecisions.class);
+    return stored == null ? List.of() : stored.inheritedSkips;
+  }
+
+  /** Returns the records of the active version's shards, including those that were resharded. */
+  public static Stream<PoisonDecisions> streamActive(ClusterMetadata metadata) {
+    return metadata.getRecords(RecordKey.Kind.POISON_DECISIONS, PoisonDecisions.class).stream()
+        .filter(stored -> metadata.getVersions().getActive().stages().contains(stored.stage));
+  }
+
+  /**
+   * Returns the records whose skip covers all later equal ones, unless they are unordered writes.
+   */
+  public Stream<PoisonRecord> streamRepeatedSkips() {
+    return Stream.concat(
+        inheritedSkips.stream(),
+        decisions.stream()
+            .filter(decision -> decision.correction == null && !decision.isSingleRecord)
+            .map(Decision::record));
+  }
+
   /** Returns the bundles whose jars shards of the active version run or are about to run. */
   public static List<String> getCorrectionFingerprints(ClusterMetadata metadata) {
-    return metadata.getRecords(RecordKey.Kind.POISON_DECISIONS, PoisonDecisions.class).stream()
-        .filter(stored -> metadata.getVersions().getActive().stages().contains(stored.stage))
+    return streamActive(metadata)
         .flatMap(stored -> stored.decisions.stream())
         .flatMap(decision -> Stream.ofNullable(decision.correction))
         .map(Correction::fingerprint)

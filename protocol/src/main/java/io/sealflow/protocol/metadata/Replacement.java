@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputEnds the end of each output log of the active version; empty before the phase
  *     CHECKPOINTING
  * @param cancelReason empty unless the phase is CANCELLED
+ * @param keepsSkips whether the skips of poison records continue, as in an automatic switch of
+ *     rules
  */
 public record Replacement(
     long id,
@@ -32,7 +34,8 @@ public record Replacement(
     @SinceRevision(3) @Nullable List<String> sourcesSealedAhead,
     Barrier barrier,
     List<LogEnd> outputEnds,
-    String cancelReason)
+    String cancelReason,
+    @SinceRevision(value = PoisonDecisions.INHERITANCE_LEVEL, isOptional = true) boolean keepsSkips)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REPLACEMENT, 0, 0);
 
@@ -105,6 +108,7 @@ public record Replacement(
         sourcesSealedAhead,
         newBarrier,
         ends,
-        reason);
+        reason,
+        keepsSkips);
   }
 }

@@ -17,6 +17,7 @@ import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
+import io.sealflow.protocol.engine.CallbackFilter;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.seal.SealMap;
@@ -149,7 +150,12 @@ class ParallelPipelineTest {
             new ParallelPipeline(
                 compiled,
                 new ParallelPipeline.Settings(
-                    3, directory.openDisk(), memoryLimitBytes, null, this::recordBatch))) {
+                    3,
+                    directory.openDisk(),
+                    memoryLimitBytes,
+                    null,
+                    CallbackFilter.of(List.of(), null),
+                    this::recordBatch))) {
       SortedMap<Integer, SealMap> regions = new TreeMap<>();
       for (int round = 0; round < RandomWorkload.ROUND_COUNT; round++) {
         for (int index = 0; index < sources.size(); index++) {

@@ -2,6 +2,7 @@ package io.sealflow.worker.poison;
 
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.worker.shard.Frontier;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Skips {
   private final ShardContext context;
   private final List<Decision> decisions;
+  private final List<PoisonRecord> inheritedSkips;
   private final FailureFile file;
 
   /** By record, the number of equal writes up to its decisions' count points. */
@@ -32,11 +34,15 @@ final class Skips {
   Skips(ShardContext context, List<Decision> allDecisions, FailureFile file) {
     this.context = context;
     this.file = file;
+    inheritedSkips =
+        PoisonDecisions.getInheritedSkips(
+            context.metadata(), context.id().stage(), context.id().shard());
     decisions = allDecisions.stream().filter(decision -> decision.correction() == null).toList();
   }
 
   List<PoisonRecord> getRecords() {
-    return decisions.stream().map(Decision::record).toList();
+    return Stream.concat(inheritedSkips.stream(), decisions.stream().map(Decision::record))
+        .toList();
   }
 
   /** Returns the input that a run from {@code start} must count, or null if there is none. */
@@ -55,6 +61,10 @@ final class Skips {
   }
 
   boolean isSkipped(Callback callback, Supplier<Frontier> completedFrontier) {
+    if (callback.kind() != Callback.Kind.UNORDERED_WRITE
+        && inheritedSkips.stream().anyMatch(callback.record()::hasSameIdentity)) {
+      return true;
+    }
     for (Decision decision : findDecisions(callback)) {
       InputPoint point = decision.skipPoint();
       if (!isSingleSkip(decision, callback)

@@ -1,0 +1,94 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.model.RuleVersion;
+import io.sealflow.simulator.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Poison records across reshardings and switches of rules. */
+class PoisonChangeTest extends PoisonFixture {
+  @Test
+  void skipOutlastsReshardings() {
+    options = Map.of("shards", "1");
+    stopShard(Placement.NONE);
+    skipRecord();
+    int errorCount = 1;
+    for (String shardCount : List.of("2", "3", "1")) {
+      options = Map.of("shards", shardCount);
+      replacePipeline(Placement.NONE, 1);
+      assertThat(await(admin.getStatus()).pipelineVersion()).isEqualTo(1);
+
+      assertEqualRecordIsSkipped(++errorCount);
+      restartNodes();
+    }
+  }
+
+  @Test
+  void skipOutlastsTheSwitchOfRules() {
+    rules = RuleVersion.V2;
+    stopShard(Placement.NONE);
+    skipRecord();
+
+    restartNodes();
+
+    assertThat(await(admin.getStatus()).pipelineVersion()).isEqualTo(2);
+    assertEqualRecordIsSkipped(2);
+  }
+
+  @Test
+  void replacementEndsASkip() {
+    stopShard(Placement.NONE);
+    skipRecord();
+    replacePipeline(Placement.NONE, PoisonJars.CORRECTED_RELEASE);
+
+    await(producer.send(List.of(2 * HOUR, POISON_ID)));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(readColumn("subject.out", "id")).contains(POISON_ID);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
+  void correctedJarReleasesAHeldSource(Placement placement) {
+    rules = RuleVersion.V2;
+    stopShard(placement);
+    restartNodes();
+    sendHour(2);
+    assertThat(readColumn("totals", "id")).as("the records before the hold").hasSize(20);
+    rules = RuleVersion.CURRENT;
+
+    replacePipeline(placement, PoisonJars.CORRECTED_RELEASE);
+
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(readColumn("subject.out", "id")).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  private void stopShard(Placement placement) {
+    deployPipeline(placement, Integer.MAX_VALUE, 1, 1);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    sendHour(0);
+    sendHour(1);
+    assertThat(getAlarms()).hasSize(3);
+  }
+
+  private void restartNodes() {
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
+  }
+
+  private void assertEqualRecordIsSkipped(int expectedErrorCount) {
+    await(producer.send(List.of(2 * HOUR, POISON_ID)));
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("errors", "code"))
+        .hasSize(expectedErrorCount)
+        .containsOnly("POISON_RECORD");
+  }
+}
