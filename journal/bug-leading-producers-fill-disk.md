@@ -11,4 +11,4 @@ The alarm says that only the leading producers wait. A request whose entries a f
 
 **Cost.** In the case, the leading producers stop at 8.6M events, with 600 of 1,024 MiB free. At feature level 4, workers cannot tell which producers a journal stops, and read on as before.
 
-**Test.** `ShortDiskTest.leadingProducersLeaveSpaceForTheLaggingOnes`.
+**Test.** `ShortDiskTest.leadingProducersLeaveSpaceForTheLaggingOnes`, `.leadingSourceLeavesSpaceForTheOtherSourceOfItsStage`, `.overloadByUnevenProducersDrains`.

@@ -9,3 +9,5 @@ Found by the simulator, in `ShortDiskTest`.
 **Fix.** A replica that matches an uncommitted vote of a peer behind it also votes for that offset. Earlier releases accept such a vote. On a short disk, a replica without new input now also takes a checkpoint if that releases files, such as the inputs of a compaction.
 
 **Cost.** At most one more vote in a message.
+
+**Test.** `RecoveryTest.pausedReplicaCommitsTheEntriesThatItsPeersHavePassed`. The checkpoint for obsolete files has no test of its own.

@@ -11,7 +11,7 @@ Five cases of an independent model-run test stopped a cluster for good that way,
 |---|---|
 | Each worker allocates a file of its checkpoint's size | Not built. It needs no discovery, but Java has no `fallocate`, zeros would double the disk traffic, and a copy-on-write file system reserves nothing |
 | Through the controllers | Not built. They do not know which directories share a file system, and the disks must stay safe without a leader |
-| A 40-byte file in each data directory | Chosen. All nodes of a host have sibling directories, an overwrite needs no space, and the claim of a paused or crashed worker stays |
+| A 48-byte file in each data directory | Chosen. All nodes of a host have sibling directories, an overwrite needs no space, and the claim of a paused or crashed worker stays |
 
 Nodes that cannot see each other's directories, as in containers with separate mounts of one file system, are not accounted together.
 
@@ -33,6 +33,8 @@ So only bytes that are really stored count, in the journal and on the workers, a
 
 - Dividing the spill space by the number of nodes, against simultaneous spills. The reserve for compactions was then divided too: a shard waited for good with 1.7 of 7 MiB free. Each spill, eviction and merge is now bounded instead.
 - That an eviction may ask for its whole heap size at once. One that needed 0.4 MB of 1.4 MB asked for 1.8 MB and never ran. It now evicts in parts.
+- That workers may read on whenever a journal stops a lagging producer. Under plain overload on real disks of 400 MiB that is always so, and the leading producers' rows took 192 MiB: the cluster stopped at 6.4M of 36M events. Journals now count the workers' waiting rows toward the lead.
+  In that run, two journals also took 111 MiB for 47 MiB of entries, so small disks get files of 4 MiB. And replicas kept trying to copy checkpoints for which they had no space, instead of replaying.
 - That checking the space before a fetch is enough. Sixteen replies overfilled a small disk, so each reply is checked too.
 
 ## Cost
@@ -44,4 +46,5 @@ So only bytes that are really stored count, in the journal and on the workers, a
 ## Not solved
 
 State that outgrows its disk still waits, with an alarm. In `ShortDiskTest`, that began once the shards' files took about 40% of a disk that also held a backlog.
-The lead of one source over another, or of rows that pass an earlier stage or a sequencer, is not limited.
+The lead of a whole source, or of rows that pass an earlier stage or a sequencer, is not limited if the workers have disks of their own, or hold it as the state of a join.
+Raft's files are not claimed: they only have the last eighth of the reserve to themselves.

@@ -28,7 +28,7 @@ final class DiskClaimFiles implements DiskClaims {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskClaimFiles.class);
 
   private static final String FILE_NAME = "disk-claim";
-  private static final int CLAIM_BYTES = Integer.BYTES + 4 * Long.BYTES;
+  private static final int CLAIM_BYTES = Integer.BYTES + 5 * Long.BYTES;
   private static final int FILE_BYTES = CLAIM_BYTES + Integer.BYTES;
   private static final long READ_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
   private static final long SCAN_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
@@ -65,7 +65,8 @@ final class DiskClaimFiles implements DiskClaims {
             .putLong(claim.checkpointBytes())
             .putLong(claim.maxStateFileBytes())
             .putLong(claim.growthBytes())
-            .putLong(claim.shardBytes());
+            .putLong(claim.shardBytes())
+            .putLong(claim.waitingRowBytes());
     try {
       isOwnClaimStored = ownFile.write(bytes.putInt(computeChecksum(bytes)).flip(), 0) > 0;
     } catch (IOException exception) {
@@ -128,7 +129,12 @@ final class DiskClaimFiles implements DiskClaims {
     }
     bytes.flip();
     return new DiskClaim(
-        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
+        bytes.getInt(),
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.getLong(),
+        bytes.getLong());
   }
 
   private static int computeChecksum(ByteBuffer bytes) {

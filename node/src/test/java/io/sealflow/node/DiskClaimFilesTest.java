@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskClaimFilesTest {
-  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 500, 300, 70, 900);
+  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 500, 300, 70, 900, 4);
 
   @TempDir Path root;
   private long nowNanos;
@@ -31,10 +31,10 @@ class DiskClaimFilesTest {
 
     assertThat(ingest.getTotalClaim())
         .isEqualTo(linked.getTotalClaim())
-        .isEqualTo(new DiskClaim(3, 1000, 300, 140, 1800));
+        .isEqualTo(new DiskClaim(3, 1000, 300, 140, 1800, 8));
     linked.setOwnClaim(DiskClaim.JOURNAL_ONLY);
     nowNanos += Duration.ofMillis(20).toNanos();
-    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 500, 300, 70, 900));
+    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 500, 300, 70, 900, 4));
   }
 
   @Test

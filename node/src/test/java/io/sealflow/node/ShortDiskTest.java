@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -91,10 +92,10 @@ class ShortDiskTest {
   private final class Sender {
     final Producer producer;
     final List<CompletableFuture<?>> results = new ArrayList<>();
+    Duration batchInterval = Duration.ZERO;
 
-    Sender(SealflowClient client) {
-      ProducerOptions options =
-          ProducerOptions.of("events", "" + senders.size()).withoutCreditTimeout();
+    Sender(SealflowClient client, String source, int number) {
+      ProducerOptions options = ProducerOptions.of(source, "" + number).withoutCreditTimeout();
       producer = cluster.waitFor(client.openProducer(options));
       senders.add(this);
     }
@@ -111,7 +112,11 @@ class ShortDiskTest {
                   if (endsSecond) {
                     results.add(producer.seal(timeMillis + 1000));
                   }
-                  return result.thenRun(() -> savedCount += BATCH_ROW_COUNT);
+                  CompletableFuture<?> interval = new CompletableFuture<>();
+                  simulation.schedule(batchInterval, () -> interval.complete(null));
+                  return result
+                      .thenRun(() -> savedCount += BATCH_ROW_COUNT)
+                      .thenCompose(_ -> interval);
                 });
       }
       results.add(previous);
@@ -183,6 +188,75 @@ class ShortDiskTest {
     restartSomeNodes();
     for (Sender sender : senders.subList(leadingCount, senders.size())) {
       sender.start(secondCount * laggingRate, laggingRate, 100);
+    }
+
+    verifyTotals();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_NODE", "SEVERAL_NODES"})
+  void leadingSourceLeavesSpaceForTheOtherSourceOfItsStage(Layout layout) {
+    startSimulation(1);
+    long diskBytes = 10 * RESERVE_BYTES;
+    startCluster(layout, diskBytes, JOURNAL);
+    String source = SOURCE.formatted("key, second", 1);
+    cluster.deployPipeline(
+        source
+            + source.substring(source.indexOf("  events:")).replace("events:", "late:")
+            + WAITING_ROWS
+                .replace("input: events", "input: both")
+                .replace(
+                    "components:", "components:\n  both: {type: union, inputs: [events, late]}"),
+        2);
+    SealflowClient client = cluster.connect(simulation.addClient());
+    int batchesPerSecond = (int) (RESERVE_BYTES / 2 / BATCH_BYTES);
+
+    new Sender(client, "events", 0).start(30 * batchesPerSecond, batchesPerSecond, 100);
+    waitUntilStalled();
+    new Sender(client, "late", 0).start(30 * batchesPerSecond, batchesPerSecond, 100);
+
+    verifyTotals();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ONE_NODE", "SEVERAL_NODES"})
+  void stateThatOutgrowsTheDisksStopsNoNodeAndContinuesOnLargerOnes(Layout layout) {
+    startSimulation(2);
+    long diskBytes = 4 * RESERVE_BYTES;
+    startCluster(layout, diskBytes, JOURNAL);
+    cluster.deployPipeline(SOURCE.formatted("second", 2) + LARGE_STATE, 2);
+    openSenders(2, simulation.addClient());
+    int batchCount = (int) (diskBytes / BATCH_BYTES);
+
+    senders.forEach(sender -> sender.start(batchCount, 5, 1L << 40));
+    waitUntilStalled();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(savedCount).isLessThan(2L * batchCount * BATCH_ROW_COUNT);
+    assertThat(cluster.getStorageAlarms())
+        .isNotEmpty()
+        .allMatch(alarm -> alarm.contains("The shards' state"));
+    simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(1L << 30));
+    verifyTotals();
+  }
+
+  /** All producers send as fast as they can, but some get their batches through much faster. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void overloadByUnevenProducersDrains(long seed) {
+    startSimulation(seed);
+    long diskBytes = random.nextLong(5, 9) * RESERVE_BYTES;
+    int producerCount = random.nextInt(8, 30);
+    startCluster(Layout.values()[(int) (seed % Layout.values().length)], diskBytes, JOURNAL);
+    cluster.deployPipeline(
+        SOURCE.formatted("key, second", producerCount) + WAITING_ROWS, random.nextInt(1, 4));
+    openSenders(producerCount, simulation.addClient());
+    int batchesPerSecond = (int) Math.max(1, diskBytes / 16 / BATCH_BYTES / producerCount);
+    int batchCount = (int) (3 * diskBytes / BATCH_BYTES / producerCount);
+
+    for (Sender sender : senders) {
+      sender.batchInterval = Duration.ofMillis(1L << random.nextInt(10));
+      sender.start(batchCount, batchesPerSecond, 100);
     }
 
     verifyTotals();
@@ -265,7 +339,7 @@ class ShortDiskTest {
 
   private void openSenders(int count, SimulatedClient process) {
     SealflowClient client = cluster.connect(process);
-    IntStream.range(0, count).forEach(_ -> new Sender(client));
+    IntStream.range(0, count).forEach(number -> new Sender(client, "events", number));
   }
 
   private List<Producer> openIdleProducers(int firstNumber, int count, boolean isAutomatic) {

@@ -166,7 +166,8 @@ final class ShardReport {
         Math.max(checkpointBytes, download == null ? 0 : download.getMissingBytes()),
         getStateBytes(),
         0,
-        manifest == null ? 0 : manifest.getSizeBytes());
+        manifest == null ? 0 : manifest.getSizeBytes(),
+        0);
   }
 
   ShardStatus getStatus() {

@@ -43,6 +43,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   /** About 5 s. After this part of that wait, the replica matches the rows of the log on disk. */
   private static final int LOG_ROW_TIMEOUT_TICKS = 32;
 
+  /** About 30 s. For this long, a replica whose disk had no space for a copy only replays. */
+  private static final int COPY_BACKOFF_TICKS = 190;
+
   /** The host of the replica. */
   interface Owner {
     ShardState getState();
@@ -71,6 +74,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final ReplicaLag lag = new ReplicaLag();
   private final Queue<Long> recentLastSteps = new ArrayDeque<>();
   private long copyWaitTickCount;
+  private int copyBackoffTickCount;
   private long lastEmittedRowCount;
 
   StateTransfer(
@@ -188,6 +192,13 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
           ? startDownload("it produces its output in another order than its peers")
           : download;
     }
+    if (copyBackoffTickCount > 0) {
+      copyBackoffTickCount--;
+      if (download != null) {
+        download.cancel();
+      }
+      return null;
+    }
     boolean isCopyDue = lag.update(getPosition(), isBusy, getNowNanos());
     if (download == null) {
       return isCopyDue ? startDownload("that is faster than replaying its backlog") : null;
@@ -260,6 +271,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
    */
   @Override
   public boolean isUsable(Manifest offered) {
+    if (copyBackoffTickCount > 0 && isOptional()) {
+      return false;
+    }
     Manifest own = store.getManifest();
     // A peer on its way to a switch point may need this replica's votes to get there.
     boolean hasFingerprint =
@@ -297,7 +311,17 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   public void onDiskFull() {
     if (owner.getState() instanceof ShardState.Downloading) {
       deleteOwnCheckpoint();
+    } else if (isOptional()) {
+      copyBackoffTickCount = COPY_BACKOFF_TICKS;
+      lag.reset();
     }
+  }
+
+  @Override
+  public boolean isOptional() {
+    return owner.getState() instanceof Running running
+        && !owner.awaitsSwitch()
+        && !running.replica().isAtUnmatchedRowLimit();
   }
 
   private boolean isCurrent(ShardReplica replica) {

@@ -43,6 +43,30 @@ class RecoveryTest {
   }
 
   @Test
+  void pausedReplicaCommitsTheEntriesThatItsPeersHavePassed() {
+    cluster.setTruncating(false);
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver != nodeId || !(message instanceof ComputedLogMessages.Votes));
+    cluster.runLoad(LOAD_DURATION);
+    simulation.getNetwork().setFilter((_, receiver, _) -> receiver != nodeId);
+    cluster.runLoad(LOAD_DURATION);
+    WorkerRole worker = cluster.getWorker(nodeId);
+    assertThat(worker.getCommittedOffset(sinkLog)).isLessThan(worker.getStoredOffset(sinkLog));
+
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver != nodeId || message instanceof ComputedLogMessages.Votes);
+    simulation.runFor(LOAD_DURATION);
+
+    assertThat(worker.getCommittedOffset(sinkLog)).isEqualTo(worker.getStoredOffset(sinkLog));
+  }
+
+  @Test
   void powerLossOfAllNodesNeedsNoOperator() {
     simulation.getNodes().forEach(SimulatedNode::loseUnsyncedData);
     simulation.getNodes().forEach(SimulatedNode::restart);

@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.control.ShardStatus;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
@@ -48,6 +49,27 @@ class StateTransferTest {
       assertThat(getStatus().appliedStep()).isGreaterThanOrEqualTo(step);
     }
     simulation.getNetwork().heal();
+    OutputChecker.drainAndCheck(cluster);
+  }
+
+  @Test
+  void replicaWithoutSpaceForACopyAbandonsItAndKeepsReplaying() {
+    cluster.setTruncating(false);
+    cluster.runLoad(Duration.ofSeconds(2));
+    SimulatedNode sibling = simulation.getNode(WorkerCluster.INGEST_NODES.getFirst());
+    sibling.getDisk().shareFileSystem(node.getDisk());
+    sibling.getDisk().getClaims().setOwnClaim(new DiskClaim(1, 1L << 40, 0, 0, 0, 0));
+    stallReplay();
+
+    cluster.runLoad(Duration.ofSeconds(15));
+
+    assertThat(node.getMetric(DOWNLOADS)).isPositive();
+    assertThat(node.getMetric("sealflow_shard_suspended")).isZero();
+    assertThat(node.getDisk().getFileSizes().keySet()).noneMatch(path -> path.contains("staged-"));
+    assertThat(getStatus().appliedStep())
+        .isLessThan(cluster.control.getMetadata().getLastStep() / 2);
+    simulation.getNetwork().heal();
+    sibling.getDisk().getClaims().setOwnClaim(DiskClaim.NONE);
     OutputChecker.drainAndCheck(cluster);
   }
 

@@ -385,6 +385,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   }
 
   @Override
+  public long getSpilledBytes() {
+    return spilledRuns.stream().mapToLong(SpilledRun::getByteCount).sum();
+  }
+
+  @Override
   public Disk getSpillDirectory() {
     return directory;
   }

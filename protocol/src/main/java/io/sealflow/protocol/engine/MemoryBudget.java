@@ -22,6 +22,10 @@ public interface MemoryBudget {
       return 0;
     }
 
+    default long getSpilledBytes() {
+      return 0;
+    }
+
     /** Releases the bytes that hold no rows. */
     void releaseSpareMemory();
 

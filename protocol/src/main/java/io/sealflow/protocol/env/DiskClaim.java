@@ -10,17 +10,19 @@ package io.sealflow.protocol.env;
  * @param growthBytes for the state that a backlog may add: what fits the workers' memory, and half
  *     of {@code shardBytes}
  * @param shardBytes what the shard replicas' files take already
+ * @param waitingRowBytes the rows that wait for a seal, in memory or in those files
  */
 public record DiskClaim(
     int nodeCount,
     long checkpointBytes,
     long maxStateFileBytes,
     long growthBytes,
-    long shardBytes) {
-  public static final DiskClaim NONE = new DiskClaim(0, 0, 0, 0, 0);
+    long shardBytes,
+    long waitingRowBytes) {
+  public static final DiskClaim NONE = new DiskClaim(0, 0, 0, 0, 0, 0);
 
   /** The claim of a node that runs no shard replica. */
-  public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 0, 0, 0, 0);
+  public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 0, 0, 0, 0, 0);
 
   public DiskClaim addClaim(DiskClaim other) {
     return new DiskClaim(
@@ -28,6 +30,7 @@ public record DiskClaim(
         checkpointBytes + other.checkpointBytes,
         Math.max(maxStateFileBytes, other.maxStateFileBytes),
         growthBytes + other.growthBytes,
-        shardBytes + other.shardBytes);
+        shardBytes + other.shardBytes,
+        waitingRowBytes + other.waitingRowBytes);
   }
 }

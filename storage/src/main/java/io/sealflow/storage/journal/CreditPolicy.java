@@ -124,6 +124,17 @@ final class CreditPolicy {
         unusedBudgetBytes - growth.getWrittenBytes(), unusedDiskBytes - getUnmeasuredDiskBytes());
   }
 
+  /**
+   * Returns whether {@code leadBytes} and the rows that wait on this disk's workers exceed {@code
+   * factor} times the unused disk space. A share would then only pass more such rows to the
+   * workers.
+   */
+  boolean lacksSpaceForWaitingRows(long leadBytes, double factor) {
+    return claim.waitingRowBytes() > reserveBytes / 8
+        && leadBytes + claim.waitingRowBytes()
+            > (long) (factor * (double) (unusedDiskBytes - getUnmeasuredDiskBytes()));
+  }
+
   /** Returns whether entries that were in flight at the loss of credit still have space. */
   boolean acceptsEntriesInFlight(LogId log) {
     return unusedBudgetBytes - growth.getWrittenBytes() >= -reserveBytes / 2

@@ -58,15 +58,16 @@ public record JournalSettings(
   }
 
   /**
-   * Returns these settings with a reserve that leaves most of a small disk usable. A quarter of the
-   * reserve must still hold a file.
+   * Returns these settings with a reserve that leaves most of a small disk usable. Its files are
+   * smaller too, because each journal takes up to four of them besides its entries.
    */
   public JournalSettings fitToDisk(long diskBytes) {
+    long newReserveBytes = Math.clamp(diskBytes / 4, reserveBytes / 8, reserveBytes);
     return new JournalSettings(
-        fileBytes,
+        Math.clamp(fileBytes * newReserveBytes / reserveBytes, fileBytes / 4, fileBytes),
         cacheBytes,
         budgetBytes,
-        Math.clamp(diskBytes / 4, 4L * fileBytes, reserveBytes),
+        newReserveBytes,
         minSyncInterval,
         maxRecordCount);
   }

@@ -15,6 +15,9 @@ final class JournalSpace implements CreditPolicy.Growth {
 
   private static final int MIN_SHARE_RECORD_COUNT = 16;
 
+  /** How far the entries in flight may take the leading logs beyond their limit. */
+  private static final double IN_FLIGHT_LEAD_FACTOR = 1.25;
+
   private final JournalFiles files;
   private final GroupCommitter committer;
   private final LogMap<LogIndex> indexes;
@@ -33,6 +36,7 @@ final class JournalSpace implements CreditPolicy.Growth {
   /** The size of the entries from each log's {@link Journal#setLeadOffsets lead offset} on. */
   private long leadBytes;
 
+  private boolean hasLeadingLog;
   private boolean hasSpaceForLaggingLogs;
 
   JournalSpace(
@@ -77,11 +81,14 @@ final class JournalSpace implements CreditPolicy.Growth {
   }
 
   boolean hasCredit(LogId log, long offset) {
+    if (getQueuedBytes() >= MAX_QUEUED_BYTES
+        || (creditPolicy.lacksSpaceForWaitingRows(leadBytes, 1) && isLeading(log, offset))) {
+      return false;
+    }
     return (hasCredit()
             && isWithinPart(log, offset)
             && !(isLeadLimited() && isLeading(log, offset)))
-        || (getQueuedBytes() < MAX_QUEUED_BYTES
-            && isWithinShare(log, offset, creditPolicy.getCreditShareBytes(log), 1));
+        || isWithinShare(log, offset, creditPolicy.getCreditShareBytes(log), 1);
   }
 
   boolean isFull(LogId log, long offset) {
@@ -89,7 +96,7 @@ final class JournalSpace implements CreditPolicy.Growth {
         creditPolicy.acceptsEntriesInFlight(log)
             && recordCount <= maxRecordCount + maxRecordCount / RECORD_SHARE_DIVISOR
             && isWithinPart(log, offset)
-            && !(exceedsLeadFactor(2) && isLeading(log, offset));
+            && !(exceedsLeadFactor(leadBytes, IN_FLIGHT_LEAD_FACTOR) && isLeading(log, offset));
     return getQueuedBytes() > 2 * MAX_QUEUED_BYTES
         || !(isAccepted || isWithinShare(log, offset, creditPolicy.getStorageShareBytes(log), 2));
   }
@@ -106,7 +113,7 @@ final class JournalSpace implements CreditPolicy.Growth {
 
   /** Returns whether the leading logs have taken half of the space that is theirs or unused. */
   boolean isLeadLimited() {
-    return exceedsLeadFactor(1);
+    return hasLeadingLog && exceedsLeadFactor(leadBytes, 1);
   }
 
   /**
@@ -152,9 +159,12 @@ final class JournalSpace implements CreditPolicy.Growth {
     shareRecordCount =
         Math.max(MIN_SHARE_RECORD_COUNT, maxRecordCount / RECORD_SHARE_DIVISOR / (logs.size() + 1));
     leadBytes = 0;
-    if (creditPolicy.getSourceEntryBytes() > creditPolicy.getHeadroomBytes()) {
+    hasLeadingLog = false;
+    if (exceedsLeadFactor(creditPolicy.getSourceEntryBytes(), 1)) {
       for (LogIndex index : logs) {
-        leadBytes += index.sumBytesFrom(leadOffsets.applyAsLong(index.log));
+        long leadOffset = leadOffsets.applyAsLong(index.log);
+        leadBytes += index.sumBytesFrom(leadOffset);
+        hasLeadingLog |= leadOffset != Long.MAX_VALUE;
       }
     }
     hasSpaceForLaggingLogs =
@@ -181,8 +191,9 @@ final class JournalSpace implements CreditPolicy.Growth {
     return committer.getQueuedBytes();
   }
 
-  private boolean exceedsLeadFactor(int factor) {
-    return leadBytes > 0 && leadBytes / factor > creditPolicy.getHeadroomBytes();
+  private boolean exceedsLeadFactor(long byteCount, double factor) {
+    return (byteCount > 0 && byteCount > (long) (factor * (double) creditPolicy.getHeadroomBytes()))
+        || creditPolicy.lacksSpaceForWaitingRows(byteCount, factor);
   }
 
   private boolean isLeading(LogId log, long offset) {

@@ -26,7 +26,6 @@ import io.sealflow.protocol.metadata.MetadataRecord;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.RecordKey;
-import io.sealflow.protocol.metadata.SourceClosure;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
@@ -412,18 +411,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     return journal.hasSpaceForLaggingLogs();
   }
 
-  /** A producer leads if it has sealed a time that its source has not closed. */
   private long getLeadOffset(LogId log) {
     LogReplica replica = log.group().kind() == LogGroup.Kind.SOURCE ? replicas.get(log) : null;
-    if (replica == null) {
-      return Long.MAX_VALUE;
-    }
-    SegmentTail tail = replica.getTail();
-    ProducerState state =
-        tail == null ? replica.getRecord().baseState() : tail.getCheckpoint().state();
-    SourceClosure closure = metadata.getClosure(log);
-    return state.marks().getMinTime() > closure.region().getMinTime()
-        ? closure.getOffset(log.index())
-        : Long.MAX_VALUE;
+    return replica == null ? Long.MAX_VALUE : ProducerLead.getLeadOffset(replica, metadata);
   }
 }

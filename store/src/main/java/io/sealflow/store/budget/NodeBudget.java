@@ -250,6 +250,11 @@ public final class NodeBudget implements MemoryBudget {
     diskLimitBytes = byteCount;
   }
 
+  /** Returns the size of all engines' waiting rows on disk. */
+  public long getSpilledBytes() {
+    return buffers.stream().mapToLong(Spillable::getSpilledBytes).sum();
+  }
+
   /** Returns whether the engine with {@code spillDirectory} has waiting rows on disk. */
   public boolean hasSpilledRows(Disk spillDirectory) {
     return buffers.stream()

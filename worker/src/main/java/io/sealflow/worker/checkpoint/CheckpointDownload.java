@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
@@ -41,6 +42,11 @@ public final class CheckpointDownload {
     void onDownloaded(Manifest manifest);
 
     default void onChunkReceived() {}
+
+    /** Returns whether the user can also continue without the checkpoint. */
+    default boolean isOptional() {
+      return false;
+    }
 
     /** The disk has no space for an offered checkpoint. */
     default void onDiskFull() {}
@@ -109,7 +115,7 @@ public final class CheckpointDownload {
     }
     manifest = null;
     missingBytes = store.stageFiles(offered.files());
-    if (missingBytes >= store.getUsableBytes()) {
+    if (missingBytes >= getUsableBytes()) {
       listener.onDiskFull();
       return;
     }
@@ -134,9 +140,12 @@ public final class CheckpointDownload {
       reportCorruption(copied, "the file " + reply.file().name() + " is too short");
       return;
     }
-    if (reply.bytes().length > store.getUsableBytes()) {
+    if (reply.bytes().length > getUsableBytes()) {
       abandonManifest("the disk has no space for it");
       store.stageFiles(List.of());
+      if (listener.isOptional()) {
+        listener.onDiskFull();
+      }
       return;
     }
     try (DiskFile file = store.openStagedFile(reply.file())) {
@@ -156,7 +165,7 @@ public final class CheckpointDownload {
 
   /** Returns the disk space that the download still needs, as far as it is known. */
   public long getMissingBytes() {
-    return Math.max(0, missingBytes);
+    return listener.isOptional() ? 0 : Math.max(0, missingBytes);
   }
 
   /** Returns the node whose checkpoint has last been chosen. */
@@ -172,6 +181,12 @@ public final class CheckpointDownload {
   /** Deletes the files. No operation of the store may be verifying them. */
   public void cancel() {
     store.stageFiles(List.of());
+  }
+
+  /** An optional copy must not take the space of the checkpoints that free the disk. */
+  private long getUsableBytes() {
+    DiskClaim claim = store.getDirectory().getClaims().getTotalClaim();
+    return store.getUsableBytes() - (listener.isOptional() ? claim.checkpointBytes() : 0);
   }
 
   private boolean isVerifying() {

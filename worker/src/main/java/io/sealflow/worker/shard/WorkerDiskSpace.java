@@ -64,7 +64,8 @@ public final class WorkerDiskSpace {
                 roundDown(replicas.checkpointBytes() + rowBytes),
                 replicas.maxStateFileBytes(),
                 roundDown(Math.max(0, statePool.getFreeBytes()) + shardBytes / 2),
-                roundDown(shardBytes)));
+                roundDown(shardBytes),
+                roundDown(rowBytes + budget.getSpilledBytes())));
     DiskClaim total = shardsDirectory.getClaims().getTotalClaim();
     nodeCount = total.nodeCount();
     unclaimedBytes = freeBytes - reserveBytes - total.checkpointBytes();
