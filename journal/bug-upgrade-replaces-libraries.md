@@ -15,10 +15,14 @@ An independent model-run test found this.
 | Always the jars' copy | Stops the clusters that ran on, and their replicas differ in a rolling upgrade |
 | Decide by the checkpoint's revision alone | A replica can write a checkpoint in its replay, before the mismatch that stops it |
 | Try the other copy after a mismatch, and store nothing | Replicas with different checkpoints fill one open window with different copies, and differ only when it closes |
-| **The checkpoint decides, and a divergence tries the other copy once** | Chosen: `LibrarySelector`. The fact is a suffix of the fingerprint, because level 4 has no field for it |
+| **The checkpoint decides, and a divergence tries the other copy** | Chosen: `LibrarySelector`. Level 4 has no field for the fact, so it is a name among the settled components |
 
 A first version retried only while it recomputed its own entries. The simulation showed a replica that had lost its entry in the crash, was outvoted, and stayed stopped.
 
-**Cost.** A worker that has marked a checkpoint cannot go back to 0.4.0 with it. State that 0.4.0 has computed with the wrong copy stays wrong.
+A second one retried once, and two peers that still ran the wrong copy stopped the replica that had already changed. It now tries each copy up to four times.
+
+The first version also stored the mark in the fingerprint. A tester noticed that 0.4.0 refuses such a checkpoint, so the worker could not have gone back.
+
+**Cost.** State that 0.4.0 has computed with the wrong copy stays wrong.
 
 **Tests.** `RuntimeLibrariesTest`, `LibrarySelectionTest`.

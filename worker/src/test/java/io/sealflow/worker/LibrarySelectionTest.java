@@ -2,8 +2,12 @@ package io.sealflow.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.worker.FakePipeline.OutputFilter;
+import io.sealflow.worker.checkpoint.Manifest;
+import io.sealflow.worker.shard.Frontier;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,26 @@ class LibrarySelectionTest {
         .hasSizeGreaterThanOrEqualTo(2)
         .allMatch(text -> text.endsWith("before the restart"));
     assertThat(cluster.getRows(STAGE)).allMatch(row -> row.id() >= 0);
+  }
+
+  @Test
+  void markLeavesTheStoredFingerprintAsReleaseWithoutMarksExpectsIt() {
+    Frontier frontier = new Frontier(List.of(), 0, 0);
+    Manifest marked =
+        new Manifest(
+            "plan" + Manifest.LIBRARY_MARK,
+            frontier,
+            List.of(),
+            List.of(),
+            true,
+            List.of("kept"),
+            List.of());
+    RecordCodec<Manifest> codec = RecordCodec.of(Manifest.class);
+    byte[] bytes = codec.encode(marked, 4);
+
+    assertThat(new WireReader(bytes).readString()).isEqualTo("plan");
+    assertThat(codec.decode(bytes, 4).hasLibraryMark()).isTrue();
+    assertThat(marked.withFingerprint("plan").settledComponents()).containsExactly("kept");
   }
 
   private void setLibraries(boolean isRuntimeExpected) {

@@ -6,6 +6,7 @@ import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The description of a checkpoint. A stored manifest implies that its files are durable and that
@@ -29,6 +30,18 @@ public record Manifest(
   /** Ends the fingerprint if the jars' libraries have run where release 0.4.0 would run its own. */
   public static final String LIBRARY_MARK = "@jars";
 
+  /**
+   * Stores {@link #LIBRARY_MARK} among the settled components. Release 0.4.0 ignores it there, but
+   * refuses an unknown fingerprint, and a node must be able to go back to that release.
+   */
+  public Manifest {
+    if (fingerprint.endsWith(LIBRARY_MARK)) {
+      fingerprint = fingerprint.replace(LIBRARY_MARK, "");
+      settledComponents =
+          Stream.concat(settledComponents.stream(), Stream.of(LIBRARY_MARK)).distinct().toList();
+    }
+  }
+
   /** An immutable file with its CRC-32C. */
   public record StoredFile(String name, long sizeBytes, int checksum) {
     boolean hasSameContents(StoredFile other) {
@@ -45,19 +58,27 @@ public record Manifest(
   }
 
   public boolean hasLibraryMark() {
-    return fingerprint.endsWith(LIBRARY_MARK);
+    return settledComponents.contains(LIBRARY_MARK);
+  }
+
+  @Override
+  public String fingerprint() {
+    return hasLibraryMark() ? fingerprint + LIBRARY_MARK : fingerprint;
   }
 
   /** Returns the fingerprint without {@link #LIBRARY_MARK}. */
   public String getProgramFingerprint() {
-    return fingerprint.replace(LIBRARY_MARK, "");
+    return fingerprint;
   }
 
   /** After another decision the result is not settled: it may hold records for a corrected jar. */
   public Manifest withFingerprint(String newFingerprint) {
     boolean isSameProgram =
         newFingerprint.replace(LIBRARY_MARK, "").equals(getProgramFingerprint());
-    List<String> settled = isSameProgram ? settledComponents : List.of();
+    List<String> settled =
+        settledComponents.stream()
+            .filter(name -> isSameProgram && !name.equals(LIBRARY_MARK))
+            .toList();
     return new Manifest(
         newFingerprint, frontier, outputs, files, hasNamedSections, settled, dependencies);
   }

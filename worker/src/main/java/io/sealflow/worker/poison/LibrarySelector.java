@@ -18,11 +18,14 @@ public final class LibrarySelector {
   /** The feature level of release 0.4.0, and the revision of its manifests. */
   private static final int UNMARKED_REVISION = 4;
 
+  /** The other selection twice, the first one twice, the other twice, and the first one again. */
+  private static final int MAX_RETRY_COUNT = 7;
+
   private final ShardContext context;
   private final CheckpointStore store;
   private boolean isSelected;
   private boolean usesRuntimeLibraries;
-  private boolean canRetry;
+  private int remainingRetryCount;
 
   public LibrarySelector(ShardContext context, CheckpointStore store) {
     this.context = context;
@@ -41,10 +44,11 @@ public final class LibrarySelector {
       boolean isMarked = manifest != null && manifest.hasLibraryMark();
       usesRuntimeLibraries = !isMarked && store.readManifestRevision() >= UNMARKED_REVISION;
       // A cluster that has skipped 0.4.0 starts at a higher level.
-      canRetry =
+      boolean canRetry =
           usesRuntimeLibraries
               || (!isMarked
                   && ClusterIdentity.getFeatureLevel(context.metadata()) == UNMARKED_REVISION);
+      remainingRetryCount = canRetry ? MAX_RETRY_COUNT : 0;
     }
     return new ShardProgram(
         program.fingerprint() + (usesRuntimeLibraries ? "" : Manifest.LIBRARY_MARK),
@@ -53,13 +57,16 @@ public final class LibrarySelector {
         program.pendingCorrections());
   }
 
-  /** Selects the other libraries after a divergence. Returns false if none are left to try. */
+  /**
+   * Selects the libraries of the next run after a divergence, or returns false if none follows. A
+   * selection is tried again, because two peers that are still wrong also stop a right replica.
+   */
   public boolean selectAlternative() {
-    if (!canRetry) {
+    if (remainingRetryCount == 0) {
       return false;
     }
-    canRetry = false;
-    usesRuntimeLibraries = !usesRuntimeLibraries;
+    usesRuntimeLibraries ^= remainingRetryCount % 2 == 1;
+    remainingRetryCount--;
     return true;
   }
 
