@@ -23,6 +23,7 @@ final class JsonMembers {
   record Member(List<Integer> fields, @Nullable JsonMembers object) {}
 
   private final List<Member> members = new ArrayList<>();
+  private final List<Field> keys = new ArrayList<>();
   private final FieldNames names;
 
   /** Creates the keys at {@code depth} of the {@code paths} of some fields of {@code schema}. */
@@ -31,23 +32,14 @@ final class JsonMembers {
     paths.forEach(
         (field, path) ->
             pathsByKey.computeIfAbsent(path.get(depth), _ -> new TreeMap<>()).put(field, path));
-    List<Field> keys = new ArrayList<>();
     pathsByKey.forEach(
         (key, within) -> {
           boolean isValue = within.values().iterator().next().size() == depth + 1;
-          addMember(
-              schema,
-              key,
-              new Member(
-                  List.copyOf(within.keySet()),
-                  isValue ? null : new JsonMembers(schema, within, depth + 1)),
-              keys);
-        });
-    // A flattened record has a whole path as one key.
-    paths.forEach(
-        (field, path) -> {
-          if (depth == 0 && path.size() > 1) {
-            addMember(schema, String.join(".", path), new Member(List.of(field), null), keys);
+          JsonMembers object = isValue ? null : new JsonMembers(schema, within, depth + 1);
+          addMember(schema, key, new Member(List.copyOf(within.keySet()), object));
+          // A flattened record joins any consecutive keys of a path.
+          for (int index = 0; object != null && index < object.keys.size(); index++) {
+            addMember(schema, key + "." + object.keys.get(index).name(), object.getMember(index));
           }
         });
     names = new FieldNames(new Schema(keys));
@@ -66,6 +58,10 @@ final class JsonMembers {
   /** The indexes in the result are those of {@link #getMember}. */
   FieldNames.Match matchKey(String key) {
     return names.matchName(key);
+  }
+
+  int getMemberCount() {
+    return members.size();
   }
 
   Member getMember(int index) {
@@ -95,7 +91,7 @@ final class JsonMembers {
     return object == null || index == FieldNames.UNKNOWN ? null : object.getMember(index);
   }
 
-  private void addMember(Schema schema, String key, Member member, List<Field> keys) {
+  private void addMember(Schema schema, String key, Member member) {
     members.add(member);
     keys.add(
         Field.of(key, FieldType.STRING)

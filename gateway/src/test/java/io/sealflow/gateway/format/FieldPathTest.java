@@ -3,6 +3,7 @@ package io.sealflow.gateway.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.model.text.InputSchema;
 import java.io.ByteArrayInputStream;
@@ -49,8 +50,26 @@ class FieldPathTest {
           {"card":{"id":{"value":1}}}                                                   ; the value is an object
           {"card":{"id":1,"address":"Main Street"}}                                     ; Declare the field's 'path'
           id,card.id,city\\n9,1,Oslo                                                    ; [1, Oslo, null, null, null]
+          {"card":{"id":1},"merchant":{"Address.City":"Oslo"}}                          ; [1, Oslo, null, null, null]
+          {"card":{"id":1},"merchant.address":{"city":"Oslo"},"merchant":{"address.id":7}} ; [1, Oslo, null, null, 7]
+          {"card":{"id":1},"merchant":{"address_city":"Oslo"}}                          ; the key 'address_city' is no field
+          {"card":{"id":1},"merchant_address":{"city":"Oslo"}}                          ; the key 'merchant_address' is no field
+          Card.ID,Merchant.Address.City,TOTAL\\n1,Oslo,2                                ; [1, Oslo, 2.00, null, null]
+          id,Card.Id,city,Merchant.Address.City\\n9,1,Rome,Oslo                         ; [1, Oslo, null, null, null]
+          Card.Id,card.id\\n9,1                                                         ; [1, null, null, null, null]
           """)
   void readsTheValueAtThePathOrNamesTheCause(String text, String expected) throws IOException {
+    assertThat(readOutcomes(text)).singleElement().asString().contains(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"merchant_address_city", "merchant.adress.city", "Merchant/Address/City", "totl"})
+  void columnThatResemblesThePathOfAnAbsentFieldIsRefused(String column) {
+    assertThatThrownBy(() -> readOutcomes("id," + column + "\n1,2"))
+        .hasMessageContaining("the column '" + column + "' is no field");
+  }
+
+  private static List<String> readOutcomes(String text) throws IOException {
     var source = PipelineLoader.loadText(PIPELINE).getSource("events");
     List<String> outcomes = new ArrayList<>();
 
@@ -62,8 +81,7 @@ class FieldPathTest {
               .forEach(row -> outcomes.add(rows.batch().getRow(row).toString()));
           rows.rejections().forEach(rejection -> outcomes.add(rejection.toString()));
         });
-
-    assertThat(outcomes).singleElement().asString().contains(expected);
+    return outcomes;
   }
 
   @ParameterizedTest

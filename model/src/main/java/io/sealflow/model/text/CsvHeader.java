@@ -8,7 +8,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +65,7 @@ public record CsvHeader(
       Map<String, String> fieldPaths,
       boolean respectsQuotes)
       throws IOException {
-    FieldNames names = new FieldNames(schema, fieldPaths);
+    ColumnNames names = new ColumnNames(schema, fieldPaths);
     String text = firstLine;
     Candidate candidate = selectCandidate(text, line, names, respectsQuotes);
     while (candidate.hasUnclosedQuote) {
@@ -93,7 +92,7 @@ public record CsvHeader(
       if (count == 0 && (!schema.getField(field).optional() || header.countKnownColumns() == 0)) {
         missingNames.add(name);
       } else if (count == 0) {
-        header.checkSpelling(name, line);
+        header.checkSpelling(name, fieldPaths.getOrDefault(name, name), line);
       }
     }
     if (!missingNames.isEmpty()) {
@@ -135,7 +134,7 @@ public record CsvHeader(
   }
 
   private static Candidate selectCandidate(
-      String text, long lastLine, FieldNames names, boolean respectsQuotes) {
+      String text, long lastLine, ColumnNames names, boolean respectsQuotes) {
     return Stream.of(',', ';', '\t', '|')
         .map(separator -> split(text, lastLine, separator, names, respectsQuotes))
         .max(
@@ -159,7 +158,7 @@ public record CsvHeader(
   }
 
   private static Candidate split(
-      String text, long lastLine, char separator, FieldNames names, boolean respectsQuotes) {
+      String text, long lastLine, char separator, ColumnNames names, boolean respectsQuotes) {
     List<String> cells = splitCells(text, separator, true);
     String unquoted = respectsQuotes ? QUOTED_TEXT.matcher(text).replaceAll("\"\"") : text;
     int namedCount = cells.size();
@@ -171,7 +170,7 @@ public record CsvHeader(
             separator,
             lastLine,
             cells,
-            matchColumns(cells, names),
+            names.matchColumns(cells),
             namedCount,
             unquoted.contains(separator + " ") || unquoted.contains(" " + separator),
             text.strip().startsWith("\"") && text.strip().endsWith("\""));
@@ -179,29 +178,11 @@ public record CsvHeader(
         header, respectsQuotes && !cells.isEmpty() && splitCells(text, separator, false).isEmpty());
   }
 
-  private static int[] matchColumns(List<String> cells, FieldNames names) {
-    List<FieldNames.Match> matches =
-        cells.stream().map(String::strip).map(names::matchName).toList();
-    BitSet exactFields = new BitSet();
-    matches.stream()
-        .filter(FieldNames.Match::isExact)
-        .forEach(match -> exactFields.set(match.field()));
-    return matches.stream()
-        .mapToInt(
-            match ->
-                match.isExact()
-                        || match.field() == FieldNames.UNKNOWN
-                        || !exactFields.get(match.field())
-                    ? match.field()
-                    : FieldNames.UNKNOWN)
-        .toArray();
-  }
-
   /** An ignored column that was meant for an optional field would make all its values null. */
-  private void checkSpelling(String absentField, long line) {
+  private void checkSpelling(String absentField, String path, long line) {
     for (int column = 0; column < fields.length; column++) {
       if (fields[column] == FieldNames.UNKNOWN
-          && FieldNames.isMisspelling(names.get(column), absentField)) {
+          && (FieldNames.isMisspelling(names.get(column), absentField) || FieldNames.isMisspelling(names.get(column), path))) {
         throw new IllegalArgumentException(
             "line %d: the column '%s' is no field, and the optional field '%s' has no column. Correct the name, or add an empty column '%3$s'"
                 .formatted(line, names.get(column), absentField));

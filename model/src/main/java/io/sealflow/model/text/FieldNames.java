@@ -33,23 +33,6 @@ public final class FieldNames {
   private final Map<String, Match> matches = new HashMap<>();
   private final Map<String, Integer> normalizedIndexes = new HashMap<>();
 
-  /** As {@link #FieldNames(Schema)}, for columns. A field's path outranks its name. */
-  FieldNames(Schema schema, Map<String, String> fieldPaths) {
-    this(schema);
-    fieldPaths
-        .keySet()
-        .forEach(
-            name ->
-                matches.computeIfPresent(
-                    name, (_, match) -> new Match(match.field, false, List.of())));
-    fieldPaths.forEach(
-        (name, path) -> {
-          if (schema.indexOf(name) >= 0) {
-            matches.put(path, new Match(schema.indexOf(name), true, List.of()));
-          }
-        });
-  }
-
   public FieldNames(Schema schema) {
     this.schema = schema;
     for (int field = 0; field < schema.size(); field++) {
@@ -98,7 +81,7 @@ public final class FieldNames {
    */
   static boolean isMisspelling(String name, String fieldName) {
     String text = PUNCTUATION.matcher(normalizeName(name)).replaceAll("");
-    String expected = normalizeName(fieldName);
+    String expected = PUNCTUATION.matcher(normalizeName(fieldName)).replaceAll("");
     if (DIGITS.matcher(text).replaceAll("").equals(DIGITS.matcher(expected).replaceAll(""))) {
       return text.equals(expected);
     }
