@@ -10,7 +10,7 @@
 | The registry client | Confluent's; **the JDK's `HttpClient`** | Confluent's is not on Maven Central, and three calls suffice |
 
 Only the registry's own "schema not found" makes a dead letter, and only the second time. A refused connection or a status of 500 or more waits. Any other answer, such as the 404 of a wrong URL or a 401, stops the import, because it would refuse every record.
-So does a schema that cannot be compiled: its records are valid.
+So did a schema that cannot be compiled, until [that blocked whole topics](bug-registry-schema-stops-import.md).
 
 An export derives each schema from the subject's latest one. With the sink's own types alone, an added required Avro field would be refused by a registry's default compatibility, and a removed Protobuf field would renumber the rest.
 

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,7 +73,11 @@ class KafkaFormatTest {
         avro_copy: *typed
         protobuf_copy: *typed
         misread: {fields: {id: int64}}
-      sinks: [avro, protobuf, {stream: typed, retention: 1d}, avro_copy, protobuf_copy]
+        ids: {fields: {id: int64}}
+      components:
+        renamed: {type: map, input: ids, select: {first_name: id}}
+      sinks: [avro, protobuf, {stream: typed, retention: 1d}, avro_copy, protobuf_copy,
+        {stream: renamed, retention: 1d}]
       """;
   private static final String AVRO_CARD =
       """
@@ -232,6 +237,42 @@ class KafkaFormatTest {
     registerFields(ValueFormat.Encoding.PROTOBUF, "b");
     assertThat(registerFields(ValueFormat.Encoding.PROTOBUF, "d", "b"))
         .contains("d = 4;", "b = 2;", "reserved 1 to 1;", "reserved 3 to 3;");
+  }
+
+  @Test
+  void anExportCommitsBeforeItWaitsForTheRegistry() throws Exception {
+    produceId(1);
+    Path file =
+        Files.writeString(
+            directory.resolve("renamed.yaml"), PIPELINE.replace("first_name", "second_name"));
+    CommandResult result =
+        CommandResult.execute("deploy", file, "--replace", "--timeout=3m", "--cluster", directory);
+    assertThat(result.status()).as(result.error()).isZero();
+    produceId(2);
+    broker.createTopic("renamed", 1);
+    registry.failAfterNextRegistration();
+    String[] options = {"--format=avro", "--schema-registry=" + registry.getUrl()};
+    try (var exporter = broker.startConnector(directory, "export", "renamed", "renamed", options)) {
+      waitUntil("the export waits", () -> exporter.readError().contains(registry.getUrl()));
+      waitUntil("a record is committed", () -> broker.readCommitted("renamed").size() == 1);
+    } finally {
+      registry.setUnavailable(false);
+    }
+    // The committed cursor precedes the record that waited.
+    try (var _ = broker.startConnector(directory, "export", "renamed", "renamed", options)) {
+      waitUntil("both records are committed", () -> broker.readCommitted("renamed").size() >= 2);
+    }
+    assertThat(broker.readCommitted("renamed"))
+        .map(ConsumerRecord::value)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  private static void produceId(long id) {
+    try (var producer = pipeline.openProducers("ids", 1).getFirst()) {
+      pipeline.waitForResult(producer.send(List.of(id)));
+    }
+    pipeline.waitUntilDrained();
   }
 
   @Test

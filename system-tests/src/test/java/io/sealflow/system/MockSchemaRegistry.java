@@ -23,6 +23,8 @@ final class MockSchemaRegistry implements AutoCloseable {
   private final List<JsonNode> schemas = new ArrayList<>();
   private final Map<String, List<JsonNode>> versionsBySubject = new HashMap<>();
   private volatile boolean isUnavailable;
+  private boolean stallsNextResponse;
+  private boolean failsAfterNextRegistration;
 
   MockSchemaRegistry() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -54,7 +56,10 @@ final class MockSchemaRegistry implements AutoCloseable {
     }
     if (!schemas.contains(schema)) {
       schemas.add(schema);
-      versionsBySubject.computeIfAbsent(subject, _ -> new ArrayList<>()).add(schema);
+    }
+    List<JsonNode> versions = versionsBySubject.computeIfAbsent(subject, _ -> new ArrayList<>());
+    if (!versions.contains(schema)) {
+      versions.add(schema);
     }
     return schemas.indexOf(schema) + 1;
   }
@@ -63,13 +68,38 @@ final class MockSchemaRegistry implements AutoCloseable {
     return schemas.get(schemaId - 1).get("schema").asText();
   }
 
+  synchronized String getLatestSchemaText(String subject) {
+    return versionsBySubject.get(subject).getLast().get("schema").asText();
+  }
+
+  /** The registry becomes unavailable once it has answered the next registration. */
+  synchronized void failAfterNextRegistration() {
+    failsAfterNextRegistration = true;
+  }
+
+  /** The next response ends after its headers and one byte, and its connection stays open. */
+  synchronized void stallNextResponse() {
+    stallsNextResponse = true;
+  }
+
   private synchronized void handleRequest(HttpExchange exchange) throws IOException {
+    if (stallsNextResponse) {
+      stallsNextResponse = false;
+      exchange.sendResponseHeaders(200, 2);
+      exchange.getResponseBody().write('{');
+      exchange.getResponseBody().flush();
+      return;
+    }
     String[] path = exchange.getRequestURI().getPath().split("/");
     JsonNode answer = isUnavailable ? null : findAnswer(exchange, path);
     byte[] body = (answer == null ? "{\"error_code\":40403}" : answer.toString()).getBytes(UTF_8);
     exchange.sendResponseHeaders(isUnavailable ? 503 : answer == null ? 404 : 200, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();
+    if (failsAfterNextRegistration && exchange.getRequestMethod().equals("POST")) {
+      failsAfterNextRegistration = false;
+      isUnavailable = true;
+    }
   }
 
   private JsonNode findAnswer(HttpExchange exchange, String[] path) throws IOException {
@@ -85,7 +115,14 @@ final class MockSchemaRegistry implements AutoCloseable {
         path[1].equals("schemas") ? schemas : versionsBySubject.getOrDefault(path[2], List.of());
     String last = path[path.length - 1];
     int number = last.equals("latest") ? candidates.size() : Integer.parseInt(last);
-    return number >= 1 && number <= candidates.size() ? candidates.get(number - 1) : null;
+    if (number < 1 || number > candidates.size()) {
+      return null;
+    }
+    JsonNode schema = candidates.get(number - 1);
+    return schema
+        .<ObjectNode>deepCopy()
+        .put("id", schemas.indexOf(schema) + 1)
+        .put("version", number);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.sealflow.protocol.batch.Column;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,15 @@ final class ExportEncoder {
     this.isCompacted = isCompacted;
   }
 
-  /** Throws if the key does not suit {@code schema}, or if the registry refuses it. */
-  private RowEncoder prepareSchema(Schema schema) {
-    return encoders.computeIfAbsent(
-        schema,
-        _ -> {
+  boolean isPrepared(SinkBatch batch) {
+    return encoders.containsKey(batch.getExactSchema());
+  }
+
+  /** Waits for the registry. Throws if the key or the subject does not suit the batch's schema. */
+  void prepareSchema(SinkBatch batch) {
+    encoders.computeIfAbsent(
+        batch.getExactSchema(),
+        schema -> {
           checkKey(schema);
           return options.format().createEncoder(options.sink(), schema, options.topic());
         });
@@ -42,7 +47,8 @@ final class ExportEncoder {
 
   /** A key selects the partition as Kafka's producers do. Otherwise a shard keeps to one. */
   EncodedRecord[] encodeBatch(SinkBatch batch, int partitionCount) throws IOException {
-    RowEncoder encoder = prepareSchema(batch.getExactSchema());
+    RowEncoder encoder =
+        Objects.requireNonNull(encoders.get(batch.getExactSchema()), "the schema is not prepared");
     Batch rows = batch.getExactRows();
     String keyField = options.keyField();
     Column keys =

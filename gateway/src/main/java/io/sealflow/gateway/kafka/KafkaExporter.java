@@ -162,15 +162,25 @@ public final class KafkaExporter {
       throws IOException, InterruptedException, ExecutionException {
     CompletableFuture<Void> retentionUpdate = CompletableFuture.allOf();
     try {
+      // A batch that has been polled and is not yet part of a transaction.
+      SinkBatch batch = null;
       while (!Thread.interrupted()) {
-        SinkBatch batch = consumer.poll(IDLE_COMMIT_PERIOD);
+        if (batch == null) {
+          batch = consumer.poll(IDLE_COMMIT_PERIOD);
+        }
+        // A wait for the registry would block the topic's readers until the transaction times out.
+        if (batch != null) {
+          encoder.prepareSchema(batch);
+        }
         producer.beginTransaction();
         router.beginTransaction();
         long startNanos = System.nanoTime();
-        while (batch != null) {
+        Cursor sentCursor = consumer.getCursor();
+        while (batch != null && encoder.isPrepared(batch)) {
           for (ExportEncoder.EncodedRecord record : encoder.encodeBatch(batch, partitionCount)) {
             var unused = producer.send(router.createRecord(record));
           }
+          sentCursor = consumer.getCursor();
           long elapsedNanos = System.nanoTime() - startNanos;
           batch =
               elapsedNanos < BACKLOG_TRANSACTION_DURATION.toNanos()
@@ -178,10 +188,11 @@ public final class KafkaExporter {
                       Duration.ofNanos(Math.max(0, TRANSACTION_DURATION.toNanos() - elapsedNanos)))
                   : null;
         }
-        commitTransaction(producer, consumer.getCursor());
+        Cursor cursor = batch == null ? consumer.getCursor() : sentCursor;
+        commitTransaction(producer, cursor);
         if (retentionUpdate.isDone()) {
           awaitRetentionUpdate(retentionUpdate);
-          retentionUpdate = consumer.commit(consumer.getCursor());
+          retentionUpdate = consumer.commit(cursor);
         }
       }
     } catch (KafkaException exception) {

@@ -7,7 +7,11 @@ import io.sealflow.protocol.batch.Column;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryEncoder;
@@ -19,13 +23,25 @@ import org.jspecify.annotations.Nullable;
  * stays so, because readers of the new schema must be able to read the earlier records.
  */
 final class AvroRowEncoder implements SchemaWriter {
+  private static final Map<String, Set<String>> PROMOTIONS =
+      Map.of("long", Set.of("int"), "double", Set.of("int", "long", "float"));
+
   private final Schema schema;
+  private final @Nullable Schema previous;
+
+  /** By name, the type of each field in the last version that has it. */
+  private final Map<String, Schema> earlierTypes = new HashMap<>();
+
   private final boolean[] isNullable;
   private @Nullable BinaryEncoder encoder;
 
   AvroRowEncoder(
-      String name, io.sealflow.api.Schema rowSchema, SchemaRegistry.@Nullable StoredSchema latest) {
-    Schema previous = latest == null ? null : AvroTranscoder.parseSchema(latest);
+      String name, io.sealflow.api.Schema rowSchema, List<SchemaRegistry.StoredSchema> versions) {
+    List<Schema> records = versions.stream().map(AvroTranscoder::parseSchema).toList();
+    for (Schema record : records) {
+      record.getFields().forEach(field -> earlierTypes.put(field.name(), field.schema()));
+    }
+    previous = records.isEmpty() ? null : records.getLast();
     List<Schema.Field> fields =
         rowSchema.fields().stream().map(field -> createField(field, previous)).toList();
     schema =
@@ -39,6 +55,42 @@ final class AvroRowEncoder implements SchemaWriter {
   @Override
   public String getSchemaText() {
     return schema.toString();
+  }
+
+  @Override
+  public @Nullable String findTypeConflict() {
+    for (Schema.Field field : schema.getFields()) {
+      String type = describeBranches(field.schema()).getFirst();
+      for (String earlier :
+          describeBranches(earlierTypes.getOrDefault(field.name(), field.schema()))) {
+        if (!earlier.equals(type) && !PROMOTIONS.getOrDefault(type, Set.of()).contains(earlier)) {
+          return SchemaWriter.describeConflict(field.name(), earlier, type);
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean matchesLastVersion() {
+    return schema.equals(previous);
+  }
+
+  /** Includes the logical type, which Avro's own check of compatibility ignores. */
+  private static List<String> describeBranches(Schema type) {
+    return (type.isUnion() ? type.getTypes() : List.of(type))
+        .stream()
+            .filter(branch -> branch.getType() != Schema.Type.NULL)
+            .map(
+                branch ->
+                    switch (branch.getLogicalType()) {
+                      case LogicalTypes.Decimal decimal ->
+                          "decimal with scale " + decimal.getScale();
+                      case null -> branch.getType().getName();
+                      case LogicalTypes.Uuid _ -> branch.getType().getName();
+                      case LogicalType logicalType -> logicalType.getName();
+                    })
+            .toList();
   }
 
   @Override

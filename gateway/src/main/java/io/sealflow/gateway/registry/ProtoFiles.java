@@ -5,97 +5,92 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import com.squareup.wire.schema.CoreLoader;
-import com.squareup.wire.schema.ErrorCollector;
-import com.squareup.wire.schema.Linker;
-import com.squareup.wire.schema.Loader;
-import com.squareup.wire.schema.Location;
-import com.squareup.wire.schema.ProtoFile;
-import com.squareup.wire.schema.Schema;
-import com.squareup.wire.schema.internal.SchemaEncoder;
-import com.squareup.wire.schema.internal.parser.ProtoFileElement;
-import com.squareup.wire.schema.internal.parser.ProtoParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the text of a Protobuf schema and its imports, in memory. */
-final class ProtoFiles implements Loader {
+final class ProtoFiles {
   private static final String ROOT_PATH = "registered-schema.proto";
+
+  /** Registries supply these files themselves, so no schema lists them as references. */
+  private static final Pattern BUILT_IN_PATH =
+      Pattern.compile("(google|confluent)/[\\w/]+\\.proto");
 
   private final Map<String, String> texts;
   private final Map<String, FileDescriptor> descriptors = new HashMap<>();
+  private final Set<String> visitedPaths = new HashSet<>();
 
   private ProtoFiles(Map<String, String> texts) {
     this.texts = texts;
+    descriptors.put(
+        "google/protobuf/descriptor.proto", FileDescriptorProto.getDescriptor().getFile());
   }
 
   static FileDescriptor compileSchema(SchemaRegistry.StoredSchema stored) {
-    Map<String, String> texts = new HashMap<>(stored.references());
-    texts.put(ROOT_PATH, stored.text());
-    ProtoFiles files = new ProtoFiles(texts);
-    Schema linked =
-        new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(ROOT_PATH)));
-    try {
-      return files.buildDescriptor(linked, ROOT_PATH);
-    } catch (IOException | DescriptorValidationException exception) {
-      throw new IllegalArgumentException(exception.getMessage(), exception);
-    }
+    return new ProtoFiles(stored.references()).compileFile(ROOT_PATH, stored.text());
   }
 
-  static ProtoFileElement parseFile(String path, String text) {
-    return ProtoParser.Companion.parse(Location.get(path), text);
-  }
-
-  @Override
-  public ProtoFile load(String path) {
-    if (texts.containsKey(path)) {
-      return ProtoFile.Companion.get(parseFile(path, texts.get(path)));
-    }
-    if (path.startsWith("google/protobuf/") || path.equals("wire/extensions.proto")) {
-      return CoreLoader.INSTANCE.load(path);
-    }
-    try (InputStream builtIn =
-        path.startsWith("confluent/") ? ProtoFiles.class.getResourceAsStream(path) : null) {
-      if (builtIn == null) {
-        throw new IllegalArgumentException(
-            "it imports '%s', which is not among its references".formatted(path));
+  /** An absent import is an error only if a field has one of its types: many define options. */
+  private FileDescriptor compileFile(String path, String text) {
+    FileDescriptorProto parsed = ProtoText.parseFile(path, text);
+    var file = parsed.toBuilder().clearDependency().clearPublicDependency();
+    List<FileDescriptor> imports = new ArrayList<>();
+    List<String> absentPaths = new ArrayList<>();
+    for (int index = 0; index < parsed.getDependencyCount(); index++) {
+      String importedPath = parsed.getDependency(index);
+      FileDescriptor imported = findImport(importedPath);
+      if (imported == null) {
+        absentPaths.add(importedPath);
+        continue;
       }
-      return ProtoFile.Companion.get(parseFile(path, new String(builtIn.readAllBytes(), UTF_8)));
+      if (parsed.getPublicDependencyList().contains(index)) {
+        file.addPublicDependency(imports.size());
+      }
+      file.addDependency(importedPath);
+      imports.add(imported);
+    }
+    try {
+      return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new));
+    } catch (DescriptorValidationException exception) {
+      throw new IllegalArgumentException(
+          exception.getMessage()
+              + (absentPaths.isEmpty()
+                  ? ""
+                  : " The imports %s are not among its references".formatted(absentPaths)),
+          exception);
+    }
+  }
+
+  /** Returns null also for a file that imports itself, directly or not. */
+  private @Nullable FileDescriptor findImport(String path) {
+    if (!descriptors.containsKey(path) && visitedPaths.add(path)) {
+      String text = texts.containsKey(path) ? texts.get(path) : readBuiltInFile(path);
+      if (text != null) {
+        descriptors.put(path, compileFile(path, text));
+      }
+    }
+    return descriptors.get(path);
+  }
+
+  private static @Nullable String readBuiltInFile(String path) {
+    if (!BUILT_IN_PATH.matcher(path).matches()) {
+      return null;
+    }
+    // Google's files are resources of libraries, and Confluent's of this package.
+    try (InputStream input =
+        ProtoFiles.class.getResourceAsStream(path.startsWith("google/") ? "/" + path : path)) {
+      return input == null ? null : new String(input.readAllBytes(), UTF_8);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-  }
-
-  @Override
-  public Loader withErrors(ErrorCollector errors) {
-    return this;
-  }
-
-  private FileDescriptor buildDescriptor(Schema linked, String path)
-      throws IOException, DescriptorValidationException {
-    if (path.equals("google/protobuf/descriptor.proto")) {
-      return FileDescriptorProto.getDescriptor().getFile();
-    }
-    FileDescriptor descriptor = descriptors.get(path);
-    if (descriptor == null) {
-      FileDescriptorProto proto =
-          FileDescriptorProto.parseFrom(
-              new SchemaEncoder(linked)
-                  .encode(Objects.requireNonNull(linked.protoFile(path)))
-                  .toByteArray());
-      List<FileDescriptor> imports = new ArrayList<>();
-      for (String imported : proto.getDependencyList()) {
-        imports.add(buildDescriptor(linked, imported));
-      }
-      descriptor = FileDescriptor.buildFrom(proto, imports.toArray(FileDescriptor[]::new));
-      descriptors.put(path, descriptor);
-    }
-    return descriptor;
   }
 }

@@ -1,9 +1,9 @@
 package io.sealflow.gateway.registry;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.Timestamp;
-import com.squareup.wire.schema.internal.parser.FieldElement;
-import com.squareup.wire.schema.internal.parser.MessageElement;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -14,54 +14,95 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
-import kotlin.ranges.IntRange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes rows as Protobuf messages. A field keeps its number in the subject's latest schema, and
- * the number of a removed one is reserved.
+ * Writes rows as Protobuf messages. A field keeps its number in the last version of the subject
+ * that has it, and the number of a removed one is reserved. A field that the latest version lacks
+ * is optional, and stays so, because it would read as 0 in the earlier records.
  */
 final class ProtobufRowEncoder implements SchemaWriter {
   private static final int BUFFER_BYTES = 256;
 
+  private record MessageField(String name, String type, int number, boolean isOptional) {}
+
   private final String name;
   private final Schema schema;
+  private final Map<String, MessageField> earlierFields = new HashMap<>();
+  private final List<MessageField> fields = new ArrayList<>();
   private final int[] fieldNumbers;
+  private List<MessageField> lastFields = List.of();
   private int maxFieldNumber;
 
-  ProtobufRowEncoder(String name, Schema schema, SchemaRegistry.@Nullable StoredSchema latest) {
+  ProtobufRowEncoder(String name, Schema schema, List<SchemaRegistry.StoredSchema> versions) {
     this.name = name;
     this.schema = schema;
-    Map<String, Integer> numbers = new HashMap<>();
-    if (latest != null) {
-      ProtoFiles.parseFile("latest.proto", latest.text()).getTypes().stream()
-          .filter(MessageElement.class::isInstance)
+    for (SchemaRegistry.StoredSchema version : versions) {
+      ProtoText.parseFile("registered-schema.proto", version.text()).getMessageTypeList().stream()
           .findFirst()
-          .ifPresent(message -> readNumbers((MessageElement) message, numbers));
+          .ifPresent(this::addVersion);
     }
-    fieldNumbers =
-        schema.getNames().stream()
-            .mapToInt(field -> numbers.computeIfAbsent(field, _ -> ++maxFieldNumber))
-            .toArray();
+    for (Field field : schema.fields()) {
+      MessageField earlier = earlierFields.get(field.name());
+      boolean isAlwaysPresent =
+          versions.isEmpty()
+              || (earlier != null && lastFields.contains(earlier) && !earlier.isOptional);
+      fields.add(
+          new MessageField(
+              field.name(),
+              formatType(field.type()),
+              earlier == null ? ++maxFieldNumber : earlier.number,
+              field.optional() || !isAlwaysPresent));
+    }
+    fieldNumbers = fields.stream().mapToInt(MessageField::number).toArray();
   }
 
-  private void readNumbers(MessageElement message, Map<String, Integer> numbers) {
-    for (FieldElement field : message.getFields()) {
-      numbers.put(field.getName(), field.getTag());
-      maxFieldNumber = Math.max(maxFieldNumber, field.getTag());
+  private void addVersion(DescriptorProto message) {
+    lastFields = message.getFieldList().stream().map(ProtobufRowEncoder::readField).toList();
+    for (MessageField field : lastFields) {
+      earlierFields.values().removeIf(earlier -> earlier.number == field.number);
+      earlierFields.put(field.name, field);
+      maxFieldNumber = Math.max(maxFieldNumber, field.number);
     }
-    message.getReserveds().stream()
-        .flatMap(reserved -> reserved.getValues().stream())
-        .mapToInt(
-            value ->
-                value instanceof IntRange range
-                    ? range.getLast()
-                    : value instanceof Integer number ? number : 0)
-        .forEach(number -> maxFieldNumber = Math.max(maxFieldNumber, number));
+    message
+        .getReservedRangeList()
+        .forEach(range -> maxFieldNumber = Math.max(maxFieldNumber, range.getEnd() - 1));
+  }
+
+  private static MessageField readField(FieldDescriptorProto field) {
+    String type =
+        field.hasTypeName()
+            ? field.getTypeName().replaceFirst("^\\.", "")
+            : field.getType().name().substring("TYPE_".length()).toLowerCase(Locale.ROOT);
+    return new MessageField(
+        field.getName(),
+        field.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED ? "repeated " + type : type,
+        field.getNumber(),
+        field.getProto3Optional() || field.hasOneofIndex());
+  }
+
+  @Override
+  public @Nullable String findTypeConflict() {
+    for (MessageField field : fields) {
+      String earlier = earlierFields.getOrDefault(field.name, field).type;
+      if (!earlier.equals(field.type) && !(earlier.equals("int32") && field.type.equals("int64"))) {
+        return SchemaWriter.describeConflict(field.name, earlier, field.type);
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public boolean matchesLastVersion() {
+    return Set.copyOf(fields).equals(Set.copyOf(lastFields));
   }
 
   @Override
@@ -76,19 +117,15 @@ final class ProtobufRowEncoder implements SchemaWriter {
         IntStream.concat(Arrays.stream(fieldNumbers).sorted(), IntStream.of(maxFieldNumber + 1))
             .toArray()) {
       if (number > previous + 1) {
-        text.append("  reserved %d to %d;\n".formatted(previous + 1, number - 1));
+        text.append("  reserved %s to %s;\n".formatted(previous + 1, number - 1));
       }
       previous = number;
     }
-    for (int index = 0; index < fieldNumbers.length; index++) {
-      Field field = schema.getField(index);
+    for (MessageField field : fields) {
       text.append(
-          "  %s%s %s = %d;\n"
+          "  %s%s %s = %s;\n"
               .formatted(
-                  field.optional() ? "optional " : "",
-                  formatType(field.type()),
-                  field.name(),
-                  fieldNumbers[index]));
+                  field.isOptional ? "optional " : "", field.type, field.name, field.number));
     }
     return text.append("}\n").toString();
   }

@@ -9,17 +9,31 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import io.sealflow.gateway.format.ValueTarget;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Reads Protobuf values. An absent field is null if the schema tracks its presence, and otherwise
  * has its default. An enum is its name, and bytes are Base64.
  */
 final class ProtobufTranscoder implements Transcoder {
+  /** The messages that wrap an object whose keys no schema declares. */
+  private static final Set<String> DYNAMIC_TYPES =
+      Set.of(
+          "google.protobuf.Struct",
+          "google.protobuf.Value",
+          "google.protobuf.ListValue",
+          "google.protobuf.Any");
+
+  private static final Pattern DECIMAL_TEXT =
+      Pattern.compile("[+-]?[0-9]{1,40}(\\.[0-9]{0,40})?([eE][+-]?[0-9]{1,2})?");
+
   private final FileDescriptor file;
 
   ProtobufTranscoder(SchemaRegistry.StoredSchema stored) {
@@ -27,9 +41,10 @@ final class ProtobufTranscoder implements Transcoder {
   }
 
   @Override
-  public void writeJson(byte[] value, int offset, JsonGenerator json) throws IOException {
+  public void writeJson(byte[] value, int offset, ValueTarget target, JsonGenerator json)
+      throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(value, offset, value.length - offset);
-    writeMessage(DynamicMessage.parseFrom(readMessageType(input), input), json);
+    writeMessage(DynamicMessage.parseFrom(readMessageType(input), input), target, json);
   }
 
   /** The value starts with the path of its type in the file; an empty one names the first. */
@@ -42,7 +57,8 @@ final class ProtobufTranscoder implements Transcoder {
     return type;
   }
 
-  private static void writeMessage(Message message, JsonGenerator json) throws IOException {
+  private static void writeMessage(Message message, ValueTarget target, JsonGenerator json)
+      throws IOException {
     String typeName = message.getDescriptorForType().getFullName();
     if (typeName.equals("google.protobuf.Timestamp")) {
       json.writeString(
@@ -52,53 +68,92 @@ final class ProtobufTranscoder implements Transcoder {
       ByteString digits = (ByteString) getField(message, 1);
       BigInteger unscaled =
           digits.isEmpty() ? BigInteger.ZERO : new BigInteger(digits.toByteArray());
-      Transcoder.writeDecimal(new BigDecimal(unscaled, (Integer) getField(message, 3)), json);
+      Transcoder.writeDecimal(
+          new BigDecimal(unscaled, (Integer) getField(message, 3)), target, json);
+    } else if (typeName.equals("google.type.Decimal")
+        && target.expectsInteger()
+        && getField(message, 1) instanceof String text
+        && DECIMAL_TEXT.matcher(text).matches()) {
+      Transcoder.writeDecimal(new BigDecimal(text), target, json);
     } else if (message
             .getDescriptorForType()
             .getFile()
             .getName()
             .equals("google/protobuf/wrappers.proto")
         || typeName.equals("google.type.Decimal")) {
-      writeValue(message.getDescriptorForType().findFieldByNumber(1), getField(message, 1), json);
+      writeValue(
+          message.getDescriptorForType().findFieldByNumber(1), getField(message, 1), target, json);
     } else {
+      if (DYNAMIC_TYPES.contains(typeName) && !message.getAllFields().isEmpty()) {
+        checkDeclaredMembers(message.getDescriptorForType(), target);
+      }
       json.writeStartObject();
       for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
         json.writeFieldName(field.getName());
-        writeField(message, field, json);
+        writeField(message, field, target.getMember(field.getName()), json);
       }
       json.writeEndObject();
     }
   }
 
-  private static void writeField(Message message, FieldDescriptor field, JsonGenerator json)
+  /** Throws if {@code target} expects the contents of {@code type} as the members of an object. */
+  private static void checkDeclaredMembers(Descriptor type, ValueTarget target)
+      throws UnsupportedValueException {
+    List<String> names = type.getFields().stream().map(FieldDescriptor::getName).toList();
+    String field = target.findFieldOutside(names);
+    if (field != null) {
+      throw new UnsupportedValueException(
+          "field '%s': its path enters a %s, of which it can read only the declared members %s"
+              .formatted(field, type.getFullName(), names));
+    }
+  }
+
+  private static String formatKey(Message entry) {
+    Object key = getField(entry, 1);
+    return switch (entry.getDescriptorForType().findFieldByNumber(1).getType()) {
+      case UINT32, FIXED32 -> Integer.toUnsignedString((Integer) key);
+      case UINT64, FIXED64 -> Long.toUnsignedString((Long) key);
+      default -> key.toString();
+    };
+  }
+
+  private static void writeField(
+      Message message, FieldDescriptor field, ValueTarget target, JsonGenerator json)
       throws IOException {
     if (field.isMapField()) {
       json.writeStartObject();
       for (Object entry : (List<?>) message.getField(field)) {
-        json.writeFieldName(getField((Message) entry, 1).toString());
-        writeValue(field.getMessageType().findFieldByNumber(2), getField((Message) entry, 2), json);
+        String key = formatKey((Message) entry);
+        json.writeFieldName(key);
+        writeValue(
+            field.getMessageType().findFieldByNumber(2),
+            getField((Message) entry, 2),
+            target.getMember(key),
+            json);
       }
       json.writeEndObject();
     } else if (field.isRepeated()) {
       json.writeStartArray();
       for (Object element : (List<?>) message.getField(field)) {
-        writeValue(field, element, json);
+        writeValue(field, element, ValueTarget.NONE, json);
       }
       json.writeEndArray();
     } else if (field.hasPresence() && !field.hasDefaultValue() && !message.hasField(field)) {
       json.writeNull();
     } else {
-      writeValue(field, message.getField(field), json);
+      writeValue(field, message.getField(field), target, json);
     }
   }
 
-  private static void writeValue(FieldDescriptor field, Object value, JsonGenerator json)
+  private static void writeValue(
+      FieldDescriptor field, Object value, ValueTarget target, JsonGenerator json)
       throws IOException {
     switch (field.getType()) {
-      case MESSAGE, GROUP -> writeMessage((Message) value, json);
+      case MESSAGE, GROUP -> writeMessage((Message) value, target, json);
       case UINT32, FIXED32 -> json.writeNumber(Integer.toUnsignedLong((Integer) value));
       case UINT64, FIXED64 -> json.writeNumber(Long.toUnsignedString((Long) value));
-      case BYTES -> json.writeBinary(((ByteString) value).toByteArray());
+      case BYTES -> Transcoder.writeBytes(((ByteString) value).toByteArray(), target, json);
+      case FLOAT, DOUBLE -> Transcoder.writeFloat((Number) value, target, json);
       case ENUM -> {
         EnumValueDescriptor constant = (EnumValueDescriptor) value;
         json.writeString(

@@ -5,19 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +47,8 @@ public final class SchemaRegistry {
    */
   record StoredSchema(String type, String text, Map<String, String> references) {}
 
+  record SubjectVersion(int schemaId, StoredSchema schema) {}
+
   private final HttpClient client = HttpClient.newBuilder().connectTimeout(REQUEST_TIMEOUT).build();
   private final String baseUrl;
   private final @Nullable String userInfo;
@@ -60,20 +66,24 @@ public final class SchemaRegistry {
     this.userInfo = userInfo;
   }
 
-  /** Asks twice, because a secondary server may not yet know a new schema. */
   @Nullable StoredSchema findSchema(int schemaId) {
-    String path = "/schemas/ids/" + schemaId;
-    JsonNode answer = sendRequest(path, null);
-    if (answer == null) {
-      waitForRetry();
-      answer = sendRequest(path, null);
-    }
+    JsonNode answer = findAnswer("/schemas/ids/" + schemaId);
     return answer == null ? null : readSchema(answer);
   }
 
-  @Nullable StoredSchema findLatestSchema(String subject) {
-    JsonNode answer = sendRequest(formatVersionsPath(subject) + "/latest", null);
-    return answer == null ? null : readSchema(answer);
+  /** Returns the versions of {@code subject} that are not deleted, oldest first. */
+  List<SubjectVersion> listVersions(String subject) {
+    String path = formatVersionsPath(subject);
+    JsonNode latest = sendRequest(path + "/latest", null);
+    int latestNumber = latest == null ? 0 : latest.required("version").asInt();
+    List<SubjectVersion> versions = new ArrayList<>();
+    for (int number = 1; number <= latestNumber; number++) {
+      JsonNode answer = number == latestNumber ? latest : sendRequest(path + "/" + number, null);
+      if (answer != null) {
+        versions.add(new SubjectVersion(answer.required("id").asInt(), readSchema(answer)));
+      }
+    }
+    return versions;
   }
 
   /** Returns the id, which is the existing one if the subject has this schema. */
@@ -100,16 +110,28 @@ public final class SchemaRegistry {
       if (visited.add(name)) {
         String path = formatVersionsPath(reference.required("subject").asText());
         JsonNode target =
-            requireAnswer(
-                path + "/" + reference.required("version").asInt() + "?deleted=true", null);
-        addReferences(target, texts, visited);
-        texts.put(name, target.required("schema").asText());
+            findAnswer(path + "/" + reference.required("version").asInt() + "?deleted=true");
+        // Without the reference, the schema fails to compile if it needs one of its types.
+        if (target != null) {
+          addReferences(target, texts, visited);
+          texts.put(name, target.required("schema").asText());
+        }
       }
     }
   }
 
   private static String formatVersionsPath(String subject) {
     return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20") + "/versions";
+  }
+
+  /** Asks twice, because a secondary server may not yet know a new schema. */
+  private @Nullable JsonNode findAnswer(String path) {
+    JsonNode answer = sendRequest(path, null);
+    if (answer != null) {
+      return answer;
+    }
+    waitForRetry();
+    return sendRequest(path, null);
   }
 
   private JsonNode requireAnswer(String path, @Nullable String body) {
@@ -141,9 +163,7 @@ public final class SchemaRegistry {
 
   private HttpRequest createRequest(String path, @Nullable String body) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(baseUrl + path))
-            .version(HttpClient.Version.HTTP_1_1)
-            .timeout(REQUEST_TIMEOUT);
+        HttpRequest.newBuilder(URI.create(baseUrl + path)).version(HttpClient.Version.HTTP_1_1);
     if (userInfo != null) {
       request.header(
           "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
@@ -159,17 +179,24 @@ public final class SchemaRegistry {
   private HttpResponse<String> waitForResponse(HttpRequest request) {
     for (int attempt = 0; ; attempt++) {
       String failure;
+      // The timeout of an HttpRequest would end with the headers of the response.
+      var exchange = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
       try {
-        HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response =
+            exchange.get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         int status = response.statusCode();
         if (status < 500 && !RETRIED_CLIENT_STATUSES.contains(status)) {
           return response;
         }
         failure = "status " + status;
-      } catch (IOException exception) {
-        failure = exception.toString();
+      } catch (ExecutionException exception) {
+        failure = String.valueOf(exception.getCause());
+      } catch (TimeoutException _) {
+        failure = "no complete response within %d s".formatted(REQUEST_TIMEOUT.toSeconds());
       } catch (InterruptedException exception) {
         throw createCancellation();
+      } finally {
+        exchange.cancel(true);
       }
       if (attempt % ATTEMPTS_PER_WARNING == 0) {
         LOGGER.warn("Waiting for {}: {}", this, failure);

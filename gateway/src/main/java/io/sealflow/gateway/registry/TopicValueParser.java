@@ -4,11 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sealflow.gateway.format.JsonRecordParser;
 import io.sealflow.gateway.format.ParsedRows;
+import io.sealflow.gateway.format.ValueTarget;
 import io.sealflow.model.text.InputSchema;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -16,9 +16,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns the values of one Kafka partition into rows and rejections. */
 public final class TopicValueParser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicValueParser.class);
   private static final JsonFactory JSON = new JsonFactory();
 
   /** A few bytes of Avro can stand for billions of nulls. */
@@ -28,7 +31,7 @@ public final class TopicValueParser {
 
   private final ValueFormat format;
   private final JsonRecordParser parser;
-  private final Set<String> knownNames;
+  private final ValueTarget rootTarget;
   private final Map<Integer, Transcoder> transcoders = new HashMap<>();
 
   /** The ids that the registry has lacked since the last flush. */
@@ -37,16 +40,10 @@ public final class TopicValueParser {
   public TopicValueParser(ValueFormat format, InputSchema schema, Consumer<ParsedRows> consumer) {
     this.format = format;
     parser = new JsonRecordParser(schema, consumer);
-    knownNames = new HashSet<>(schema.schema().getNames());
-    schema
-        .fieldPaths()
-        .values()
-        .forEach(path -> knownNames.addAll(Arrays.asList(path.split("\\."))));
+    rootTarget = ValueTarget.createRoot(schema);
   }
 
-  /**
-   * Adds the record or its rejection. Waits for the registry, and throws if it has a bad schema.
-   */
+  /** Adds the record or its rejection. Waits for the registry. */
   public void parseValue(byte @Nullable [] value, long offset) {
     boolean hasHeader = value != null && value.length >= ValueFormat.HEADER_BYTES && value[0] == 0;
     if (format.encoding() == ValueFormat.Encoding.JSON) {
@@ -74,7 +71,10 @@ public final class TopicValueParser {
     }
     LimitedText text = new LimitedText();
     try (JsonGenerator json = JSON.createGenerator(text)) {
-      transcoder.writeJson(value, ValueFormat.HEADER_BYTES, json);
+      transcoder.writeJson(value, ValueFormat.HEADER_BYTES, rootTarget, json);
+    } catch (UnsupportedValueException failure) {
+      parser.rejectRecord(failure.getReason(), offset);
+      return;
     } catch (IOException | RuntimeException failure) {
       parser.rejectRecord(
           "the value is not %s of the schema %d: %s"
@@ -106,19 +106,27 @@ public final class TopicValueParser {
       return null;
     }
     if (!stored.type().equals(format.encoding().name())) {
-      return (_, _, _) -> {
+      return (_, _, _, _) -> {
         throw new IOException("the schema has the type " + stored.type());
       };
     }
     try {
       return format.encoding() == ValueFormat.Encoding.AVRO
-          ? new AvroTranscoder(stored, knownNames)
+          ? new AvroTranscoder(stored)
           : new ProtobufTranscoder(stored);
-    } catch (RuntimeException failure) {
-      throw new IllegalStateException(
+    } catch (RuntimeException | StackOverflowError failure) {
+      String reason =
           "cannot read the schema %d of %s: %s"
-              .formatted(schemaId, format.registry(), failure.getMessage()),
-          failure);
+              .formatted(
+                  schemaId,
+                  format.registry(),
+                  failure instanceof StackOverflowError
+                      ? "it is nested too deeply"
+                      : failure.getMessage());
+      LOGGER.warn("Records become dead letters: {}", reason);
+      return (_, _, _, _) -> {
+        throw new UnsupportedValueException(reason);
+      };
     }
   }
 

@@ -3,7 +3,6 @@ package io.sealflow.gateway.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import io.sealflow.model.load.PipelineLoader;
 import io.sealflow.model.text.InputSchema;
 import java.io.ByteArrayInputStream;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fields with a {@code path}, in JSON and CSV. */
 class FieldPathTest {
@@ -63,7 +63,8 @@ class FieldPathTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"merchant_address_city", "merchant.adress.city", "Merchant/Address/City", "totl"})
+  @ValueSource(
+      strings = {"merchant_address_city", "merchant.adress.city", "Merchant/Address/City", "totl"})
   void columnThatResemblesThePathOfAnAbsentFieldIsRefused(String column) {
     assertThatThrownBy(() -> readOutcomes("id," + column + "\n1,2"))
         .hasMessageContaining("the column '" + column + "' is no field");

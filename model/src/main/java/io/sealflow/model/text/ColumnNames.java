@@ -4,10 +4,10 @@ import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import java.util.Comparator;
-import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /** Maps the columns of a CSV header to fields, by a field's path or else by its name. */
 final class ColumnNames {
@@ -44,7 +44,8 @@ final class ColumnNames {
                     ColumnMatch::kind,
                     BinaryOperator.<MatchKind>minBy(Comparator.naturalOrder())));
     return matches.stream()
-        .mapToInt(match -> match.kind == bestKinds.get(match.field) ? match.field : FieldNames.UNKNOWN)
+        .mapToInt(
+            match -> match.kind == bestKinds.get(match.field) ? match.field : FieldNames.UNKNOWN)
         .toArray();
   }
 

@@ -182,7 +182,8 @@ public record CsvHeader(
   private void checkSpelling(String absentField, String path, long line) {
     for (int column = 0; column < fields.length; column++) {
       if (fields[column] == FieldNames.UNKNOWN
-          && (FieldNames.isMisspelling(names.get(column), absentField) || FieldNames.isMisspelling(names.get(column), path))) {
+          && (FieldNames.isMisspelling(names.get(column), absentField)
+              || FieldNames.isMisspelling(names.get(column), path))) {
         throw new IllegalArgumentException(
             "line %d: the column '%s' is no field, and the optional field '%s' has no column. Correct the name, or add an empty column '%3$s'"
                 .formatted(line, names.get(column), absentField));
