@@ -130,7 +130,9 @@ public final class NodeAssembly {
         new NodeAgent(
             context,
             controllerIds,
-            hasRole(NodeRole.WORKER) ? WorkerRole.readDependencies(context) : List.of(),
+            hasRole(NodeRole.WORKER)
+                ? WorkerRole.readDependencies(context, Objects.requireNonNull(journal))
+                : List.of(),
             journal == null ? List.of() : getOutputEnds(journal),
             Runtime.getRuntime().maxMemory() / countProcessNodes());
     agent.setRepairCheck(this::isRepairing);

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a restore from copies of different times, no acknowledged event is skipped. */
 class SkewedBackupTest {
@@ -79,6 +80,7 @@ class SkewedBackupTest {
   private Duration checkpointInterval = WorkerSettings.DEFAULT.checkpointInterval();
   private int workerCount = 3;
   private int spareIngestCount;
+  private boolean losesPower;
   private AssembledCluster cluster;
 
   /** Without a delay, the workers have stored only output, and no checkpoint. */
@@ -92,6 +94,17 @@ class SkewedBackupTest {
     assertThat(findBlockages())
         .isNotEmpty()
         .allSatisfy(reason -> assertThat(reason).contains("data loss", REFUSAL));
+  }
+
+  /** Only the output depends on the lost cuts. A snapshot of a volume is like a power loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterWorkersWithoutACheckpointBlockTheCutLog(boolean losesPower) {
+    this.losesPower = losesPower;
+    checkpointInterval = Duration.ofHours(1);
+    restoreWithLaterWorkers(Mode.ORDER, 3, 0);
+
+    assertThat(findBlockages()).singleElement().asString().contains("CUTS", "data loss", REFUSAL);
   }
 
   @ParameterizedTest
@@ -282,6 +295,9 @@ class SkewedBackupTest {
     dropMetadataOfWorkers();
     sendEvents(producer, 2, 3, 4);
     simulation.runFor(Duration.ofSeconds(delaySeconds).plusMillis(300));
+    if (losesPower) {
+      workers.forEach(SimulatedNode::loseUnsyncedData);
+    }
     restoreNodes(process, restore, copyDisks(workers));
   }
 

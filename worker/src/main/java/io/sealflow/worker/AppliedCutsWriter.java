@@ -1,20 +1,17 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.log.LogDependency;
-import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.shard.ShardContext;
 
 /** Stores the cuts from which an ordered shard's output stems. */
 final class AppliedCutsWriter {
   private final ShardContext context;
-  private final CheckpointStore store;
   private final LogDependencies dependencies;
   private long storedCutOffset;
 
-  AppliedCutsWriter(ShardContext context, CheckpointStore store, LogDependencies dependencies) {
+  AppliedCutsWriter(ShardContext context, LogDependencies dependencies) {
     this.context = context;
-    this.store = store;
     this.dependencies = dependencies;
   }
 
@@ -25,9 +22,14 @@ final class AppliedCutsWriter {
       dependencies.recordAppliedCuts(context.getCutGroup().getLog(0), cutOffset);
     }
     LogDependency cuts = dependencies.findCuts(context);
-    if (cuts != null && cuts.endOffset() > storedCutOffset && !replica.isRecomputing()) {
+    if (cuts != null
+        && cuts.endOffset() > storedCutOffset
+        && !replica.isRecomputing()
+        // The logs of a shard are deleted together, so one watermark covers them all.
+        && context.getOutputLogs().stream()
+            .limit(1)
+            .allMatch(log -> dependencies.tryStoreCuts(log, cuts))) {
       storedCutOffset = cuts.endOffset();
-      store.writeAppliedCuts(cuts);
     }
   }
 }

@@ -109,7 +109,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 settings.maxPendingRows(),
                 settings.memoryBudgetBytes(),
                 scheduler::getTotalBusyNanos),
-            new LogDependencies(node.node().name(), metadata, feeds, writers),
+            new LogDependencies(node.node().name(), metadata, feeds, writers, journal),
             memory,
             memory.createInputBuffer(node.disk(), diskSpace::getBufferSpaceBytes),
             diskSpace,
@@ -117,7 +117,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
             backgroundExecutor,
             StateExecutors.create(backgroundExecutor, memory.writeBuffers()));
     shards = new LocalShards(node, metadata, feeds, resources, shardsDirectory);
-    resources.dependencies().monitorDependencies(readDependencies(node));
+    resources.dependencies().monitorDependencies(readDependencies(node, journal));
     node.metrics().addCollector(this::collectMetrics);
     metadata.addListener(this::onMetadataChange);
     node.loop().scheduleRepeating(TICK, this::onTick);
@@ -131,8 +131,9 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   /** Returns the dependencies of the shards on the disk of {@code node}. */
-  public static List<LogDependency> readDependencies(NodeContext node) {
-    return LogDependencies.readDependencies(node, node.disk().openDirectory(SHARDS_DIRECTORY));
+  public static List<LogDependency> readDependencies(NodeContext node, Journal journal) {
+    return LogDependencies.readDependencies(
+        node, node.disk().openDirectory(SHARDS_DIRECTORY), journal);
   }
 
   @Override

@@ -59,7 +59,10 @@ public final class CheckpointStore {
   private static final String MANIFEST_NAME = "manifest";
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
+
+  /** Releases up to 0.4.0 stored the cuts behind the output here instead of in the journal. */
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
+
   private static final String STAGED_PREFIX = "staged-";
 
   private final EventLoop loop;
@@ -258,16 +261,6 @@ public final class CheckpointStore {
       file.sync(() -> {});
     }
     directory.syncDirectory(() -> {});
-  }
-
-  /**
-   * Stores the cuts behind the output in the journal, which can be beyond the checkpoint. They are
-   * not synced: a copy of a running node reads the page cache, and a power loss loses no cut.
-   */
-  public void writeAppliedCuts(LogDependency cuts) {
-    if (getUsableBytes() > 0) {
-      writeRecord(APPLIED_CUTS_NAME, LogDependency.class, cuts).close();
-    }
   }
 
   /** Returns the dependencies of the stored checkpoint and output, and changes no file. */

@@ -12,6 +12,8 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.WrittenLogRecord;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,13 @@ import org.jspecify.annotations.Nullable;
  * recovery ends a log without the entries of one.
  */
 public final class LogDependencies {
+  private static final RecordCodec<LogDependency> CODEC = RecordCodec.of(LogDependency.class);
+
+  /** The revision of the record in the watermark of a computed log. */
+  private static final int WATERMARK_REVISION = 4;
+
   private final String nodeName;
+  private final Journal journal;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
   private final LogWriter.Factory writers;
@@ -43,7 +52,12 @@ public final class LogDependencies {
 
   /** Must be created before other listeners of {@code metadata} that process input. */
   public LogDependencies(
-      String nodeName, ClusterMetadata metadata, Feeds feeds, LogWriter.Factory writers) {
+      String nodeName,
+      ClusterMetadata metadata,
+      Feeds feeds,
+      LogWriter.Factory writers,
+      Journal journal) {
+    this.journal = journal;
     this.nodeName = nodeName;
     this.metadata = metadata;
     this.feeds = feeds;
@@ -53,17 +67,25 @@ public final class LogDependencies {
   }
 
   /** Returns the stored dependency with the greatest offset for each log and epoch. */
-  public static List<LogDependency> readDependencies(NodeContext node, Disk shardsDirectory) {
+  public static List<LogDependency> readDependencies(
+      NodeContext node, Disk shardsDirectory, Journal journal) {
     Map<Map.Entry<LogId, Long>, LogDependency> dependencies = new LinkedHashMap<>();
+    Consumer<LogDependency> addDependency =
+        stored ->
+            dependencies.merge(
+                Map.entry(stored.log(), stored.epoch()), stored, LogDependency::selectLater);
     for (String name : shardsDirectory.listNames()) {
       if (ShardId.parseDirectoryName(name) != null) {
         var store = new CheckpointStore(node.loop(), name, shardsDirectory.openDirectory(name), 0);
-        for (LogDependency stored : store.readDependencies()) {
-          dependencies.merge(
-              Map.entry(stored.log(), stored.epoch()), stored, LogDependency::selectLater);
-        }
+        store.readDependencies().forEach(addDependency);
       }
     }
+    // Of the written logs, only those of producers have watermarks.
+    journal.getLogs().stream()
+        .filter(log -> log.group().kind() == LogGroup.Kind.OUTPUT)
+        .map(journal::getWatermark)
+        .filter(Objects::nonNull)
+        .forEach(watermark -> addDependency.accept(CODEC.decode(watermark, WATERMARK_REVISION)));
     return List.copyOf(dependencies.values());
   }
 
@@ -83,6 +105,20 @@ public final class LogDependencies {
   /** Takes note that a shard has begun the cuts of {@code cutLog} below {@code endOffset}. */
   public void recordAppliedCuts(LogId cutLog, long endOffset) {
     createDependencies(cutLog, endOffset).forEach(this::recordCuts);
+  }
+
+  /**
+   * Stores the cuts behind the entries of the computed log {@code output}, which can be beyond the
+   * checkpoint. The sync that precedes the vote for those entries also makes {@code cuts} durable.
+   *
+   * @return false if the disk is full, so that the log gets no entries either
+   */
+  public boolean tryStoreCuts(LogId output, LogDependency cuts) {
+    boolean hasSpace = journal.hasReserve(Journal.ReserveUse.MARK);
+    if (hasSpace) {
+      journal.setWatermark(output, CODEC.encode(cuts, WATERMARK_REVISION));
+    }
+    return hasSpace;
   }
 
   /** Returns the cuts behind the entries of {@code group} that this node has, or null. */
