@@ -55,7 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final SslHandler tls;
   private final boolean isDialed;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder;
   private final EventLoop.Timer handshakeTimer;
   private State state = State.AWAITING_HELLO;
   private @Nullable RemotePeer peer;
@@ -70,6 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.network = network;
     this.channel = channel;
     this.tls = tls;
+    decoder = new FrameDecoder(network.getSpareFrames());
     peer = dialedPeer;
     isDialed = dialedPeer != null;
     tls.setHandshakeTimeoutMillis(0);

@@ -9,18 +9,26 @@ import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** Divides a byte stream into frames: a 32-bit length, the CRC-32C of the body, and the body. */
 final class FrameDecoder {
   static final int MAX_FRAME_BYTES = 64 << 20;
 
   private static final int HEADER_BYTES = 8;
-  private static final int MAX_RETAINED_BYTES = 1280 << 10;
+
+  /** A frame up to this size gets its whole buffer at once. */
+  private static final int MAX_INITIAL_BYTES = 1280 << 10;
 
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private final SpareBuffers<byte[]> spareBuffers;
   private byte[] body = {};
   private int bodySize;
   private long receivedBytes;
+
+  FrameDecoder(SpareBuffers<byte[]> spareBuffers) {
+    this.spareBuffers = spareBuffers;
+  }
 
   static ByteBuf encodeFrame(WireWriter body, ByteBufAllocator allocator) {
     return allocator
@@ -31,7 +39,7 @@ final class FrameDecoder {
   }
 
   /**
-   * Consumes {@code input} up to the end of a frame; returns its body, valid until the next call.
+   * Consumes {@code input} up to the end of a frame; returns its body, valid until the next call of any decoder with the same spare buffers.
    */
   @Nullable WireReader readFrame(ByteBuf input) {
     while (header.hasRemaining()) {
@@ -46,11 +54,14 @@ final class FrameDecoder {
           "a frame has " + length + " bytes, but the limit is " + MAX_FRAME_BYTES);
     }
     int count = Math.min(length - bodySize, input.readableBytes());
+    if (bodySize == 0 && body.length < length && length > SpareBuffers.MAX_KEPT_BYTES) {
+      body = Objects.requireNonNullElse(spareBuffers.takeBuffer(), body);
+    }
     if (body.length < bodySize + count) {
       // Growing with the received bytes keeps a false length from reserving memory.
       body =
           Arrays.copyOf(
-              body, Math.min(length, Math.max(MAX_RETAINED_BYTES, 4 * (bodySize + count))));
+              body, Math.min(length, Math.max(MAX_INITIAL_BYTES, 4 * (bodySize + count))));
     }
     input.readBytes(body, bodySize, count);
     bodySize += count;
@@ -62,10 +73,17 @@ final class FrameDecoder {
       throw new WireFormatException("a frame of " + length + " bytes has a wrong checksum");
     }
     WireReader frame = new WireReader(body, 0, length);
-    body = body.length > MAX_RETAINED_BYTES ? new byte[0] : body;
+    if (body.length > SpareBuffers.MAX_KEPT_BYTES) {
+      spareBuffers.addBuffer(body);
+      body = new byte[0];
+    }
     bodySize = 0;
     header.clear();
     return frame;
+  }
+
+  int getBufferBytes() {
+    return body.length;
   }
 
   /** Returns the count of all body bytes so far if they end inside a frame, and otherwise 0. */

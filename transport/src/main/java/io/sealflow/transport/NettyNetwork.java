@@ -41,6 +41,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.sealflow.columnar.bytes.WireWriter;
 
 /** The {@link Network} of a node or a client over authenticated TCP connections. */
 public final class NettyNetwork implements Network {
@@ -69,6 +70,8 @@ public final class NettyNetwork implements Network {
   private final List<X509Certificate> localChain;
   private final Set<Integer> refusingNodeIds = new HashSet<>();
   private final FeatureLevel level;
+  private final SpareBuffers<byte[]> spareFrames = new SpareBuffers<>(frame -> frame.length);
+  private final SpareBuffers<WireWriter> spareWriters = new SpareBuffers<>(writer -> writer.getBuffer().length);
   private BooleanSupplier areRevocationsKnown = () -> true;
   private final Set<String> loggedMismatches = new HashSet<>();
   private Consumer<String> mismatchListener = reason -> {};
@@ -350,6 +353,14 @@ public final class NettyNetwork implements Network {
       reportRefusal(nodeId, refusal);
     }
     loop.execute(() -> dialFailureListener.accept(nodeId));
+  }
+
+  SpareBuffers<byte[]> getSpareFrames() {
+    return spareFrames;
+  }
+
+  SpareBuffers<WireWriter> getSpareWriters() {
+    return spareWriters;
   }
 
   void addConnection(Connection connection) {

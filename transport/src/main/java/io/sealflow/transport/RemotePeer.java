@@ -10,6 +10,7 @@ import io.sealflow.protocol.wire.MessageCodec;
 import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * Collects the messages for one peer into frames. If two nodes dial each other, both send on the
@@ -32,6 +33,10 @@ final class RemotePeer implements Peer {
   private @Nullable Connection accepted;
   private boolean isFlushScheduled;
   private boolean isDialing;
+
+  /** Whether the next frame probably needs a spare buffer. */
+  private boolean hasSentLargeFrame;
+
   private int failureCount;
 
   /** That of the latest message from the peer, or 0. */
@@ -63,6 +68,10 @@ final class RemotePeer implements Peer {
             : connection.getUnsentBytes() > MAX_UNSENT_BYTES;
     if (isFull || (connection == null && nodeId == CLIENT_NODE_ID)) {
       return;
+    }
+    if (pending.size() == 0 && hasSentLargeFrame) {
+      pending = Objects.requireNonNullElse(network.getSpareWriters().takeBuffer(), pending);
+      hasSentLargeFrame = false;
     }
     int previousSize = pending.size();
     try {
@@ -240,10 +249,11 @@ final class RemotePeer implements Peer {
   }
 
   private void resetPending() {
-    if (pending.getBuffer().length > 2 * TARGET_FRAME_BYTES) {
+    pending.reset();
+    if (pending.getBuffer().length > SpareBuffers.MAX_KEPT_BYTES) {
+      network.getSpareWriters().addBuffer(pending);
       pending = new WireWriter();
-    } else {
-      pending.reset();
+      hasSentLargeFrame = true;
     }
   }
 }
