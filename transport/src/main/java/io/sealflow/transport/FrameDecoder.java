@@ -8,8 +8,8 @@ import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.wire.Checksums;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a byte stream into frames: a 32-bit length, the CRC-32C of the body, and the body. */
 final class FrameDecoder {
@@ -39,7 +39,8 @@ final class FrameDecoder {
   }
 
   /**
-   * Consumes {@code input} up to the end of a frame; returns its body, valid until the next call of any decoder with the same spare buffers.
+   * Consumes {@code input} up to the end of a frame; returns its body, valid until the next call of
+   * any decoder with the same spare buffers.
    */
   @Nullable WireReader readFrame(ByteBuf input) {
     while (header.hasRemaining()) {

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealflow.columnar.bytes.WireFormatException;
 import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.control.AdminRequests.RevocationUpdate;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -41,7 +42,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.sealflow.columnar.bytes.WireWriter;
 
 /** The {@link Network} of a node or a client over authenticated TCP connections. */
 public final class NettyNetwork implements Network {
@@ -71,7 +71,8 @@ public final class NettyNetwork implements Network {
   private final Set<Integer> refusingNodeIds = new HashSet<>();
   private final FeatureLevel level;
   private final SpareBuffers<byte[]> spareFrames = new SpareBuffers<>(frame -> frame.length);
-  private final SpareBuffers<WireWriter> spareWriters = new SpareBuffers<>(writer -> writer.getBuffer().length);
+  private final SpareBuffers<WireWriter> spareWriters =
+      new SpareBuffers<>(writer -> writer.getBuffer().length);
   private BooleanSupplier areRevocationsKnown = () -> true;
   private final Set<String> loggedMismatches = new HashSet<>();
   private Consumer<String> mismatchListener = reason -> {};

@@ -12,11 +12,13 @@ import io.sealflow.protocol.topology.Stage.Mode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +56,11 @@ final class StageGrouper {
   private final PlannerOptions options;
   private final StepDemand demand;
   private final Map<String, Task> producers = new HashMap<>();
-  private final Map<Task, Task> orderSources = new HashMap<>();
+  private final IdentityHashMap<Task, Task> orderSources = new IdentityHashMap<>();
   private final Map<Task, Integer> levels = new HashMap<>();
+
+  /** The tasks that are released by prefix, by their fusion key. */
+  private final Map<Object, List<Task>> prefixTasks = new HashMap<>();
 
   StageGrouper(
       AnalyzedGraph graph, OperatorCatalog catalog, PlannerOptions options, StepDemand demand) {
@@ -83,16 +88,31 @@ final class StageGrouper {
   List<Group> groupTasks(List<Task> tasks, ShardCounts shardCounts) {
     tasks.forEach(task -> task.outputs().forEach(output -> producers.put(output.stream(), task)));
     tasks.forEach(this::inheritOrder);
+    IdentityHashMap<Task, Integer> positions = new IdentityHashMap<>();
+    IdentityHashMap<Task, List<Task>> tasksByOwner = new IdentityHashMap<>();
+    for (Task task : tasks) {
+      positions.put(task, positions.size());
+      tasksByOwner.computeIfAbsent(getOrderOwner(task), _ -> new ArrayList<>()).add(task);
+      if (graph.getAnalysis(task).release() == Release.PREFIX) {
+        prefixTasks.computeIfAbsent(getFusionKey(task), _ -> new ArrayList<>()).add(task);
+      }
+    }
+    Map<Object, Set<Integer>> requestedCounts = collectRequestedCounts(tasks);
     Map<Object, List<Task>> stages = new LinkedHashMap<>();
     for (Task task : tasks) {
-      stages.computeIfAbsent(getShardCountKey(task, tasks), _ -> new ArrayList<>()).add(task);
+      stages
+          .computeIfAbsent(getShardCountKey(task, requestedCounts), _ -> new ArrayList<>())
+          .add(task);
     }
     List<Group> groups = new ArrayList<>();
     for (List<Task> stage : stages.values()) {
       Task owner = getOrderOwner(stage.getFirst());
       List<Task> related =
-          tasks.stream()
-              .filter(task -> stage.contains(task) || getOrderOwner(task).equals(owner))
+          Stream.concat(stage.stream(), tasksByOwner.getOrDefault(owner, List.of()).stream())
+              .map(positions::get)
+              .distinct()
+              .sorted()
+              .map(tasks::get)
               .toList();
       groups.add(
           new Group(
@@ -170,33 +190,34 @@ final class StageGrouper {
     return upstream == null ? task : getOrderOwner(upstream);
   }
 
+  /** Returns, by stage key, the shard counts that the options request for its tasks. */
+  private Map<Object, Set<Integer>> collectRequestedCounts(List<Task> tasks) {
+    Map<Object, Set<Integer>> counts = new HashMap<>();
+    for (Task task : tasks) {
+      Integer count = options.stageShardCounts().get(task.getName());
+      if (count != null) {
+        counts.computeIfAbsent(getStageKey(task), _ -> new HashSet<>()).add(count);
+      }
+    }
+    return counts;
+  }
+
   /** Tasks do not fuse if the options request different shard counts for them. */
-  private Object getShardCountKey(Task task, List<Task> tasks) {
-    Object key = getStageKey(task, tasks);
+  private Object getShardCountKey(Task task, Map<Object, Set<Integer>> requestedCounts) {
+    Object key = getStageKey(task);
     Map<String, Integer> requested = options.stageShardCounts();
-    long distinctCount =
-        tasks.stream()
-            .filter(
-                other ->
-                    requested.containsKey(other.getName()) && getStageKey(other, tasks).equals(key))
-            .map(other -> requested.get(other.getName()))
-            .distinct()
-            .count();
+    int distinctCount = requestedCounts.getOrDefault(key, Set.of()).size();
     return distinctCount > 1
             && (key instanceof FusionKey || key instanceof PrefixKey || key instanceof SlotKey)
         ? new ShardCountKey(key, requested.getOrDefault(task.getName(), 0))
         : key;
   }
 
-  private Object getStageKey(Task task, List<Task> tasks) {
+  private Object getStageKey(Task task) {
     Object key = getFusionKey(task);
     return key instanceof FusionKey fusionKey
-            && tasks.stream()
-                .anyMatch(
-                    other ->
-                        graph.getAnalysis(other).release() == Release.PREFIX
-                            && getFusionKey(other).equals(key)
-                            && sharesSort(task, other))
+            && prefixTasks.getOrDefault(key, List.of()).stream()
+                .anyMatch(other -> sharesSort(task, other))
         ? new PrefixKey(fusionKey)
         : key;
   }
