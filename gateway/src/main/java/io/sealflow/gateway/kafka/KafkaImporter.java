@@ -26,6 +26,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -313,7 +314,8 @@ public final class KafkaImporter {
   private void commitOffsets(
       TopicIdentity identity,
       KafkaConsumer<byte[], byte[]> reader,
-      KafkaProducer<byte[], byte[]> writer) {
+      KafkaProducer<byte[], byte[]> writer)
+      throws InterruptedException, ExecutionException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
     imports.forEach(
         (partition, target) ->
@@ -329,7 +331,13 @@ public final class KafkaImporter {
     for (var deadLetter : deadLetters) {
       var unused = writer.send(deadLetter);
     }
-    writer.sendOffsetsToTransaction(offsets, reader.groupMetadata());
+    try {
+      writer.sendOffsetsToTransaction(offsets, reader.groupMetadata());
+    } catch (KafkaException failure) {
+      // Kafka repeats the commit for a deleted topic until its timeout, which names no cause.
+      identity.checkUnchanged();
+      throw failure;
+    }
     // Fails if any record of the transaction has failed.
     writer.commitTransaction();
     deadLetters.clear();
