@@ -227,14 +227,14 @@ class SealLimitTest {
       cluster.waitFor(producer.seal(createKeys(first, 10_000), SealMap.CLOSED));
       cluster.runForSeconds(1);
     }
-    List<byte[]> chunks = new ArrayList<>();
+    List<SnapshotChunk> chunks = new ArrayList<>();
     cluster
         .simulation
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
               if (message instanceof SnapshotChunk chunk && chunk.bytes().length > 0) {
-                chunks.add(chunk.bytes());
+                chunks.add(chunk);
               }
               return true;
             });
@@ -244,7 +244,10 @@ class SealLimitTest {
 
     assertThat(cluster.agents.get(9).getMetadata().getClosure(0).region())
         .isEqualTo(producer.getSealedRegion());
-    assertThat(chunks.stream().map(RecordCodec.of(MetadataSnapshot.class)::decode).toList())
+    assertThat(chunks)
+        .map(
+            chunk ->
+                RecordCodec.of(MetadataSnapshot.class).decode(chunk.bytes(), chunk.featureLevel()))
         .hasSizeGreaterThan(3);
   }
 
