@@ -10,11 +10,17 @@ import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
+import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.Timeline;
+import java.time.Duration;
+import java.util.List;
 
 /** Starts the {@link Timeline} of a term, and tells consumers whether their history is lost. */
 public final class TimelineService {
   private static final int MAX_TIMELINE_COUNT = 4096;
+
+  /** Longer than a new leader takes to find out which nodes are absent. */
+  private static final Duration DELETION_DELAY = Duration.ofMinutes(1);
 
   private final LeaderContext context;
   private final ClusterMetadata metadata;
@@ -45,7 +51,7 @@ public final class TimelineService {
             number,
             ArchiveRestore.createTimelineId(metadata, context.getLoop().getRandom().nextLong())));
     if (number > MAX_TIMELINE_COUNT) {
-      transaction.delete(Timeline.getKey(number - MAX_TIMELINE_COUNT));
+      context.getLoop().schedule(DELETION_DELAY, this::deleteOldTimelines);
     }
     context
         .getStore()
@@ -56,6 +62,20 @@ public final class TimelineService {
                 startTimeline();
               }
             });
+  }
+
+  /** The disk of an absent node can be checked only while its timeline is retained. */
+  private void deleteOldTimelines() {
+    if (!metadata.getNodes().stream().allMatch(node -> node.live() || node.isDeparted())) {
+      context.getLoop().schedule(DELETION_DELAY, this::deleteOldTimelines);
+      return;
+    }
+    List<Timeline> timelines = metadata.getRecords(RecordKey.Kind.TIMELINE, 0, Timeline.class);
+    Transaction transaction = context.getStore().beginTransaction();
+    timelines.stream()
+        .limit(Math.clamp(timelines.size() - MAX_TIMELINE_COUNT, 0, MAX_TIMELINE_COUNT))
+        .forEach(timeline -> transaction.delete(timeline.getKey()));
+    context.getStore().commit(transaction, _ -> {});
   }
 
   private void checkHistory(

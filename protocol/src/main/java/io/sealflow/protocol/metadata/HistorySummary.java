@@ -20,19 +20,24 @@ public record HistorySummary(long clusterId, List<HistoryPosition> timelineEnds)
     return new HistorySummary(metadata.getClusterId(), ends);
   }
 
+  /** Timelines are retained for absent nodes, so a disk that precedes them all is not current. */
   public boolean contains(DiskIdentity disk) {
-    return isSameCluster(disk) && containsPosition(disk.position());
+    return isSameCluster(disk)
+        && (disk.position().timeline().equals(HistoryPosition.UNKNOWN.timeline())
+            || retainsPosition(disk.position()));
   }
 
   /** A position that precedes all retained timelines counts as contained. */
   public boolean containsPosition(HistoryPosition position) {
     int firstNumber = timelineEnds.isEmpty() ? 1 : timelineEnds.get(0).timeline().number();
-    return position.timeline().number() < firstNumber
-        || timelineEnds.stream()
-            .anyMatch(
-                end ->
-                    end.timeline().equals(position.timeline())
-                        && position.version() <= end.version());
+    return position.timeline().number() < firstNumber || retainsPosition(position);
+  }
+
+  private boolean retainsPosition(HistoryPosition position) {
+    return timelineEnds.stream()
+        .anyMatch(
+            end ->
+                end.timeline().equals(position.timeline()) && position.version() <= end.version());
   }
 
   /** Returns the cause and the remedy for a {@code disk} that this history does not contain. */
