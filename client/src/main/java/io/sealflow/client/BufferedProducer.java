@@ -72,6 +72,11 @@ final class BufferedProducer implements ConnectorProducer {
   }
 
   @Override
+  public CompletableFuture<Void> confirmSession() {
+    return buffer.addSeal(SealMap.EMPTY);
+  }
+
+  @Override
   public @Nullable Backpressure findBackpressure() {
     return session.findBackpressure();
   }

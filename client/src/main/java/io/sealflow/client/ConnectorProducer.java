@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.log.SessionToken;
 import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface ConnectorProducer extends Producer {
   /** Returns the token with which HTTP requests can continue this session. */
   SessionToken getSessionToken();
+
+  /** Completes once an entry that follows this call is committed, so the session was not fenced. */
+  CompletableFuture<Void> confirmSession();
 
   /**
    * Returns whether the cluster has been restored from its archive, and this name has saved nothing

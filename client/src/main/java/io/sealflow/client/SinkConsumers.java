@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens the consumers of one connection. {@link #open} may be called from any thread. */
 public final class SinkConsumers {
   private static final Duration POLL_DELAY = Duration.ofMillis(10);
-  private static final Duration SINK_QUERY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SINK_QUERY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration HISTORY_CHECK_PERIOD = Duration.ofSeconds(1);
 
   private final EventLoop loop;
@@ -107,7 +107,14 @@ public final class SinkConsumers {
         new AdminRequests.GetClusterStatus(),
         SINK_QUERY_TIMEOUT,
         status -> isDeployed.complete(hasSink(status.deployment(), options)),
-        failure -> isDeployed.complete(false));
+        failure ->
+            isDeployed.completeExceptionally(
+                failure.getCode() != ControlException.Code.UNAVAILABLE
+                    ? failure
+                    : new ConsumerException(
+                        ConsumerException.Code.UNAVAILABLE,
+                        "the sink '%s' is not known yet, and no controller leader has answered within %d ms"
+                            .formatted(options.sink(), SINK_QUERY_TIMEOUT.toMillis()))));
     return isDeployed.thenCompose(
         deployed ->
             waitUntil(

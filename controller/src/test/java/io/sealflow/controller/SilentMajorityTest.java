@@ -137,7 +137,7 @@ class SilentMajorityTest {
       cluster.runForSeconds(15);
     }
 
-    jobs.forEach(Producer::abort);
+    endIdleSessions(jobs);
     cluster.runForSeconds(15);
 
     assertThat(cluster.getMetadata().getProducers(0))
@@ -156,7 +156,7 @@ class SilentMajorityTest {
       cluster.runForSeconds(12);
     }
 
-    services.forEach(Producer::abort);
+    endIdleSessions(services);
     cluster.runForSeconds(30);
 
     assertThat(cluster.getMetadata().getProducers(0)).hasSize(4).allMatch(ProducerRecord::isMember);
@@ -172,9 +172,9 @@ class SilentMajorityTest {
       cluster.runForSeconds(12);
     }
 
-    services.forEach(Producer::abort);
+    endIdleSessions(services);
     cluster.consensus.deposeLeader();
-    cluster.runForSeconds(30);
+    cluster.runForSeconds(90);
 
     assertThat(cluster.getMetadata().getProducers(0)).hasSize(4).allMatch(ProducerRecord::isMember);
   }
@@ -198,12 +198,18 @@ class SilentMajorityTest {
     List<Producer> jobs = openProxiedProducers();
     cluster.runForSeconds(25);
 
-    jobs.forEach(Producer::abort);
+    endIdleSessions(jobs);
     cluster.runForSeconds(30);
 
     assertThat(cluster.getMetadata().getProducers(0))
         .filteredOn(ProducerRecord::isMember)
         .hasSize(3);
+  }
+
+  /** Acts as a gateway whose clients send no further request. */
+  private void endIdleSessions(List<Producer> sessions) {
+    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT);
+    sessions.forEach(Producer::abort);
   }
 
   /** Two of the three names are members before the gateway opens them. */

@@ -38,7 +38,7 @@ class WithdrawnJoinTest {
   @Test
   void expiredNameStaysExpired() {
     startImplicitSession().abort();
-    cluster.runForSeconds(12);
+    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT.plusSeconds(12));
 
     assertThat(withdrawJoin(startImplicitSession())).isEqualTo(State.EXPIRED);
   }
@@ -46,7 +46,7 @@ class WithdrawnJoinTest {
   @Test
   void withdrawalIsAnsweredAtEveryPhaseOfTheSessionChecks() {
     startImplicitSession().abort();
-    cluster.runForSeconds(12);
+    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT.plusSeconds(12));
 
     for (int attempt = 0; attempt < 40; attempt++) {
       Producer session = startImplicitSession();

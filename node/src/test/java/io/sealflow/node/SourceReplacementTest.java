@@ -29,6 +29,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacements that add, change or remove a source while producers use it. */
@@ -188,6 +192,49 @@ class SourceReplacementTest {
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(getMembers()).containsExactly("c", "e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time: timestamp, fee: {type: int64, optional: true}", "time: {type: timestamp, unit: s}", "time: {type: timestamp, time_zone: Europe/Berlin}", "time: {type: timestamp, path: event.time}"})
+  void changedInputFencesOnlyTheSessionsOfGateways(String fields) {
+    deployPipeline(EVENTS, "events");
+    Producer direct = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
+    Producer proxied = waitFor(openProxiedSession());
+    String changed = EVENTS.replace("time: timestamp", fields);
+
+    waitFor(startReplacement(changed, "events"));
+
+    assertThatThrownBy(() -> waitFor(proxied.send(List.of(1L)))).hasMessageContaining("PRODUCER_FENCED");
+    assertThat(waitFor(direct.send(List.of(1L)))).isZero();
+    Producer reopened = waitFor(openProxiedSession());
+    assertThat(reopened.getSource().getInputRevision()).isOne();
+    waitFor(startReplacement(changed.replace("producers", "max_seal_lead: 1h, producers"), "events"));
+    assertThat(waitFor(reopened.send(List.of(1L)))).isZero();
+  }
+
+  @Test
+  void noGatewaySessionThatOpensDuringAReplacementKeepsTheEarlierInput() {
+    deployPipeline(EVENTS, "events");
+    CompletableFuture<?> replacement = startReplacement(EVENTS.replace("timestamp", "{type: timestamp, unit: s}"), "events");
+    List<CompletableFuture<ConnectorProducer>> openings = new ArrayList<>();
+    while (!replacement.isDone()) {
+      openings.add(client.openProducer(ProducerOptions.of("events", "http-" + openings.size()), new SessionStart.Continuation(null)));
+      simulation.runFor(Duration.ofMillis(10));
+    }
+    waitFor(replacement);
+
+    Map<Integer, Set<Boolean>> savedByRevision = new HashMap<>();
+    for (CompletableFuture<ConnectorProducer> opening : openings) {
+      Producer producer = waitFor(opening);
+      savedByRevision
+          .computeIfAbsent(producer.getSource().getInputRevision(), _ -> new HashSet<>())
+          .add(waitFor(producer.send(List.of(1L)).handle((_, failure) -> failure == null)));
+    }
+    assertThat(savedByRevision).isEqualTo(Map.of(0, Set.of(false), 1, Set.of(true)));
+  }
+
+  private CompletableFuture<ConnectorProducer> openProxiedSession() {
+    return client.openProducer(ProducerOptions.of("events", "http"), new SessionStart.Continuation(null));
   }
 
   private static String createEvents(String producers) {

@@ -37,6 +37,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -230,8 +231,8 @@ final class LogController {
     commitRecord(next, null);
   }
 
-  /** {@code token} is that of the producer session that {@code next} admits, if any. */
-  private void commitRecord(WrittenLog next, @Nullable SessionToken token) {
+  /** {@code admitted} is the session for which {@code next} opens the log, if any. */
+  private void commitRecord(WrittenLog next, @Nullable Session admitted) {
     if (committing) {
       return;
     }
@@ -246,8 +247,8 @@ final class LogController {
     }
     if (producer != null) {
       transaction.require(producer.getKey());
-      if (token != null) {
-        SessionTokens.storeToken(token, producer, context.getMetadata(), transaction);
+      if (admitted != null) {
+        storeSession(admitted, producer, transaction);
       }
       if (next.status() == Status.CLOSED) {
         recordSessionEnd(producer, next, transaction);
@@ -270,6 +271,18 @@ final class LogController {
               }
               advance();
             });
+  }
+
+  private void storeSession(Session session, ProducerRecord producer, Transaction transaction) {
+    ClusterMetadata metadata = context.getMetadata();
+    SessionToken token = session.token();
+    if (token != null) {
+      SessionTokens.storeToken(token, producer, metadata, transaction);
+    }
+    if (producer.hasProxiedWriter() != session.isProxied()
+        && ClusterIdentity.getFeatureLevel(metadata) >= ProducerRecord.PROXIED_WRITER_LEVEL) {
+      transaction.put(producer.withProxiedWriter(session.isProxied()));
+    }
   }
 
   /** Returns {@code log} without the pages that {@code transaction} moves to its archive. */
@@ -341,8 +354,12 @@ final class LogController {
     boolean removalExpected = admission.isRemovalPending(id);
     for (OpenCall waiting : waitingCalls) {
       long writerId = waiting.session().writerId();
-      if (selector.canOpenSegment() && !(removalExpected && writerId == log.writerId())) {
-        ProducerRecord producer = context.getMetadata().getProducer(id);
+      ProducerRecord producer = context.getMetadata().getProducer(id);
+      boolean awaitsReplacement =
+          producer != null
+              && waiting.session().isProxied()
+              && LogAccess.isInputChanging(producer.source(), context.getMetadata());
+      if (selector.canOpenSegment() && !awaitsReplacement && !(removalExpected && writerId == log.writerId())) {
         SealMap floor =
             producer == null
                 ? SealMap.EMPTY
@@ -354,7 +371,7 @@ final class LogController {
         commitRecord(
             LogTransitions.openLog(
                 log, writerId, selector.selectReplicas(preferredNodes, List.of()), floor),
-            waiting.session().token());
+            waiting.session());
         return;
       }
     }

@@ -160,6 +160,13 @@ record OpenCall(
         && SessionTokens.isSourceOutdated(session.token(), producer.source(), metadata)) {
       return new ControlException(ControlException.Code.CONFLICT, SessionTokens.OUTDATED_SOURCE);
     }
+    Integer inputRevision = session.proxiedInputRevision();
+    if (producer != null
+        && inputRevision != null
+        && inputRevision != LogAccess.getInputRevision(producer.source(), metadata)) {
+      return new ControlException(
+          ControlException.Code.CONFLICT, "a replacement has changed the fields of the source");
+    }
     if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
       return new ControlException(
           ControlException.Code.CONFLICT,

@@ -38,6 +38,10 @@ final class ProducerEntry {
   long unclosedLimitStep;
 
   long committedOffset;
+
+  /** When {@link #committedOffset} last advanced, or when this term began. */
+  long lastCommitNanos;
+
   long lastMarkNanos;
   long lastContactNanos = NEVER;
 
@@ -69,6 +73,7 @@ final class ProducerEntry {
 
   ProducerEntry(ProducerRecord record, long nowNanos) {
     this.record = record;
+    lastCommitNanos = nowNanos;
     lastMarkNanos = nowNanos;
     sessionStartNanos = nowNanos;
     lease = new Lease(nowNanos);
@@ -142,7 +147,10 @@ final class ProducerEntry {
    * event or seal, because a retry appends an acknowledgement.
    */
   void recordAppends(LogReport report, long nowNanos) {
-    committedOffset = Math.max(committedOffset, report.committedOffset());
+    if (report.committedOffset() > committedOffset) {
+      committedOffset = report.committedOffset();
+      lastCommitNanos = nowNanos;
+    }
     boolean hasNewSeal =
         record.isProxied() && report.marksOffset() > marksOffset && !marks.covers(report.marks());
     // Until it commits a later entry, a replica may report the state of the log's former name.

@@ -582,7 +582,8 @@ public final class ProducerMembership implements ProducerAdmission {
         0,
         request.isProxied(),
         request.isDeclaration() ? Boolean.valueOf(isJoin) : record.isDeclared(),
-        isJoin ? record.stallCause() : null);
+        isJoin ? record.stallCause() : null,
+        isJoin && record.hasProxiedWriter());
   }
 
   /** Returns the coordinator of written logs that this object has started. */

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import io.sealflow.protocol.log.SessionStart;
 import java.util.stream.Collectors;
 
 /**
@@ -184,7 +185,25 @@ public final class SessionMonitor {
         isInheritedLease
             ? termStartNanos + Math.min(0, REPORT_DELAY.toNanos() - timeoutNanos)
             : member.sessionStartNanos;
+    if (member.record.hasProxiedWriter() && !source.getSource().isSelfSealing()) {
+      // The session may have ended early with its gateway, which its client cannot notice.
+      startNanos =
+          Math.max(
+              startNanos,
+              estimateLastRequestNanos(member) + SessionStart.PROXIED_IDLE_TIMEOUT.toNanos());
+    }
     return Math.max(startNanos, Math.max(member.lastContactNanos, member.lastPauseNanos));
+  }
+
+  /**
+   * Returns a time that is not before the last request of a gateway's client, each of which joins or
+   * appends an entry. A request of an earlier term precedes the last contact.
+   */
+  private long estimateLastRequestNanos(ProducerEntry member) {
+    return member.sessionStartNanos <= termStartNanos
+            && member.lastContactNanos != ProducerEntry.NEVER
+        ? Math.min(member.lastCommitNanos, member.lastContactNanos)
+        : Math.max(member.lastCommitNanos, member.sessionStartNanos);
   }
 
   /** Keeps short sessions that seal everything from filling the producer set. */

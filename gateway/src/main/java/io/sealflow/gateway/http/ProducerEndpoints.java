@@ -18,12 +18,16 @@ import io.sealflow.protocol.topology.Topology;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import java.util.Map;
 
 /** The endpoints of producers. */
 final class ProducerEndpoints {
   private static final long MAX_SEQUENCE = 999_999_999_999_999_999L;
   private static final long ABSENT = -1;
+  private static final Duration TOPOLOGY_TIMEOUT = Duration.ofSeconds(5);
 
   /** A value of a seal request, as a JSON node, a key, a range and an interval. */
   private static final long BYTES_PER_SEAL_VALUE = 256;
@@ -170,6 +174,10 @@ final class ProducerEndpoints {
               () -> {
                 request.checkCredential();
                 EventsOutcome outcome = EventsOutcome.sendRecords(records, producer, firstSequence);
+                if (records.getLastParsedLine() < 0) {
+                  // The records may be valid under a replacement that has fenced the session.
+                  producer.confirmSession().join();
+                }
                 if (!outcome.hasSavedRecord()) {
                   withdrawal.run(outcome.hasLateRecord());
                 }
@@ -212,21 +220,26 @@ final class ProducerEndpoints {
           request.getPrincipal() + " may not write as " + sourceName + "/" + name);
     }
     RequestNames.validateName("producer", name);
-    return getTopology().sources().stream()
-        .filter(source -> source.name().equals(sourceName))
-        .findFirst()
+    // The local metadata outlasts an outage of the leader, but may have missed a replacement.
+    return findSource(client.submit(() -> client.getMetadata().getTopology()).join(), sourceName)
+        .or(() -> findSource(fetchTopology(), sourceName))
         .orElseThrow(
             () ->
                 new HttpFailure(
                     404, "NOT_FOUND", "the pipeline has no source '" + sourceName + "'"));
   }
 
-  /** The local copy of the metadata follows replacements, and outlasts an outage of the leader. */
-  private Topology getTopology() {
-    Topology known = client.submit(() -> client.getMetadata().getTopology()).join();
-    return known != null
-        ? known
-        : client.getAdminClient().getStatus().join().requireDeployment().topology();
+  private static Optional<Source> findSource(@Nullable Topology topology, String name) {
+    return Optional.ofNullable(topology).stream()
+        .flatMap(known -> known.sources().stream())
+        .filter(source -> source.name().equals(name))
+        .findFirst();
+  }
+
+  private Topology fetchTopology() {
+    try (var _ = controllerPermits.acquirePermit()) {
+      return client.getAdminClient().getStatus(TOPOLOGY_TIMEOUT).join().requireDeployment().topology();
+    }
   }
 
   private static Map<String, Object> describeProgress(ConnectorProducer producer) {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * session is ended, so that the source's session timeout applies to a client that has crashed.
  */
 final class ProducerSessions {
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(30);
 
   /** The work of one request. */
@@ -75,7 +74,7 @@ final class ProducerSessions {
     var _ = scheduler.scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
   }
 
-  /** Ends a held session that was opened before a replacement changed the source's fields. */
+  /** Ends a held session that was opened before a replacement changed the source's fields. The controllers fence it too, but only from feature level 5 on. */
   void endOutdatedSession(Request request, Source source, String name) {
     Name key = new Name(source.name(), name);
     if (!hasProducer(key)) {
@@ -226,7 +225,7 @@ final class ProducerSessions {
     for (Iterator<Session> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
       Session session = iterator.next();
       if (session.requestCount == 0
-          && System.nanoTime() - session.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+          && System.nanoTime() - session.lastUseNanos > SessionStart.PROXIED_IDLE_TIMEOUT.toNanos()) {
         session.end();
         iterator.remove();
       }

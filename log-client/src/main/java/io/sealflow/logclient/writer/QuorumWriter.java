@@ -533,7 +533,14 @@ public final class QuorumWriter implements LogWriter {
   }
 
   private Session getSession() {
-    return new Session(getLog(), writerId, segmentNumber, requireNonNull(description).token());
+    return new Session(
+        getLog(),
+        writerId,
+        segmentNumber,
+        requireNonNull(description).token(),
+        describeRequest instanceof LogRequests.JoinSource join && join.isProxied()
+            ? getSource().getInputRevision()
+            : null);
   }
 
   private LogId getLog() {

@@ -85,18 +85,25 @@ public final class LogRequests implements MessageCatalog {
    *
    * @param segmentNumber the latest segment that the writer knows, or 0
    * @param token that of the writer's {@link LogDescription}
+   * @param proxiedInputRevision the {@link Source#getInputRevision} by which a gateway parses the
+   *     requests of the session; null for any other writer
    */
   public record Session(
-      LogId log, long writerId, long segmentNumber, @Nullable SessionToken token) {
+      LogId log, long writerId, long segmentNumber, @Nullable SessionToken token,
+      @SinceRevision(value = 5, isOptional = true) @Nullable Integer proxiedInputRevision) {
     public Session(LogId log, long writerId, long segmentNumber) {
-      this(log, writerId, segmentNumber, null);
+      this(log, writerId, segmentNumber, null, null);
+    }
+
+    public boolean isProxied() {
+      return proxiedInputRevision != null;
     }
   }
 
   /**
    * Returns the caller's open segment, after recovering the log if necessary. Fails with CONFLICT
    * if the latest writer is neither the caller nor {@code previousWriterId}, if the producer is not
-   * a member, or if its source has another version than its token.
+   * a member, or if its source has another version than its token or another input revision than its session.
    */
   @MessageType(id = 122, senders = Principal.Role.PRODUCER)
   public record OpenLog(Session session, long previousWriterId)

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.log;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface SessionStart
     permits SessionStart.Opening, SessionStart.ProxiedOpening, SessionStart.Continuation {
+  /** The time after the last request of a gateway's client at which its session timeout starts. */
+  Duration PROXIED_IDLE_TIMEOUT = Duration.ofSeconds(60);
+
   /** What {@code SealflowClient.openProducer} does by default. */
   SessionStart OPENING = new Opening(false);
 

@@ -7,6 +7,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may write a log. */
@@ -69,16 +70,47 @@ public final class LogAccess {
 
   /**
    * Returns the producers' logs that must be closed when {@code replacement} is activated, so that
-   * no session can append a mark that it has rounded by the previous version's window.
+   * no session can append a mark that it has rounded by the previous version's window, and no
+   * gateway an event that it has parsed by the previous version's fields.
    */
   public static List<LogId> findOutdatedProducerLogs(
       Replacement replacement, ClusterMetadata metadata) {
     return IntStream.range(0, metadata.getVersions().topology().sources().size())
-        .filter(source -> changesSourceVersion(replacement, source, metadata))
         .boxed()
-        .flatMap(source -> metadata.getProducers(source).stream())
+        .flatMap(source -> findOutdatedProducers(replacement, source, metadata))
         .map(ProducerRecord::getLog)
         .toList();
+  }
+
+  private static Stream<ProducerRecord> findOutdatedProducers(
+      Replacement replacement, int source, ClusterMetadata metadata) {
+    if (changesSourceVersion(replacement, source, metadata)) {
+      return metadata.getProducers(source).stream();
+    }
+    return changesInput(replacement, source, metadata)
+        ? metadata.getProducers(source).stream().filter(ProducerRecord::hasProxiedWriter)
+        : Stream.empty();
+  }
+
+  /**
+   * Returns whether no gateway may open a log of {@code source}, because its input revision is about
+   * to change. A transaction that relies on false must require {@link #getFinalityKeys}.
+   */
+  public static boolean isInputChanging(int source, ClusterMetadata metadata) {
+    Replacement replacement = metadata.getReplacement();
+    return replacement != null
+        && replacement.phase() == Replacement.Phase.CHECKPOINTING
+        && changesInput(replacement, source, metadata);
+  }
+
+  public static int getInputRevision(int source, ClusterMetadata metadata) {
+    return metadata.getVersions().topology().sources().get(source).getInputRevision();
+  }
+
+  private static boolean changesInput(
+      Replacement replacement, int source, ClusterMetadata metadata) {
+    return getInputRevision(source, metadata)
+        != replacement.deployment().topology().sources().get(source).getInputRevision();
   }
 
   private static boolean changesSourceVersion(

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDeclared whether the pipeline declared the name when a replacement last added or dropped
  *     it; null if none has
  * @param stallCause why a stall alarm names the member, or null if none does
+ * @param hasProxiedWriter whether a gateway's session has last opened the log. The transaction of
+ *     that opening stores it, so it is exact for every member, unlike {@code isProxied}.
  */
 public record ProducerRecord(
     int source,
@@ -36,8 +38,12 @@ public record ProducerRecord(
     @SinceRevision(3) long unusedMarkPeriodMillis,
     @SinceRevision(3) boolean isProxied,
     @SinceRevision(4) @Nullable Boolean isDeclared,
-    @SinceRevision(4) @Nullable StallCause stallCause)
+    @SinceRevision(4) @Nullable StallCause stallCause,
+    @SinceRevision(ProducerRecord.PROXIED_WRITER_LEVEL) boolean hasProxiedWriter)
     implements MetadataRecord {
+  /** The feature level from which {@link #hasProxiedWriter} is stored. */
+  public static final int PROXIED_WRITER_LEVEL = 5;
+
   /** The membership of a producer. */
   public enum State {
     MEMBER,
@@ -76,7 +82,8 @@ public record ProducerRecord(
         0,
         false,
         null,
-        null);
+        null,
+        false);
   }
 
   public ProducerRecord toEstablished() {
@@ -92,7 +99,8 @@ public record ProducerRecord(
         0,
         isProxied,
         isDeclared,
-        stallCause);
+        stallCause,
+        hasProxiedWriter);
   }
 
   public ProducerRecord withFloor(SealMap newFloor) {
@@ -108,7 +116,8 @@ public record ProducerRecord(
         0,
         isProxied,
         isDeclared,
-        stallCause);
+        stallCause,
+        hasProxiedWriter);
   }
 
   public ProducerRecord withStallCause(@Nullable StallCause cause) {
@@ -124,7 +133,12 @@ public record ProducerRecord(
         0,
         isProxied,
         isDeclared,
-        cause);
+        cause,
+        hasProxiedWriter);
+  }
+
+  public ProducerRecord withProxiedWriter(boolean isWriterProxied) {
+    return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, stallCause, isWriterProxied);
   }
 
   public boolean isEstablished() {

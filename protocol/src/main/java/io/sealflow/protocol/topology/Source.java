@@ -141,6 +141,11 @@ public record Source(
         assignedField);
   }
 
+  /** Returns how often a replacement has changed the way in which a record is parsed. */
+  public int getInputRevision() {
+    return earlierInputs.size();
+  }
+
   /** Returns the index of {@link #assignedField}, or -1. */
   public int getAssignedIndex() {
     return assignedField == null ? -1 : schema.requireIndex(assignedField);

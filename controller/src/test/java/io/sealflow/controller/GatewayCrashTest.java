@@ -1,0 +1,72 @@
+package io.sealflow.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealflow.client.Producer;
+import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.log.SessionStart;
+import io.sealflow.protocol.metadata.ProducerRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The timeout of a gateway's client starts 60 s after its last request, even without a gateway. */
+class GatewayCrashTest {
+  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "2,true", "undeclared,false", "undeclared,true"})
+  void clientOfACrashedGatewayExpiresOnTime(String name, boolean changesLeader) {
+    startOtherMembers();
+    if (!name.equals("2")) {
+      cluster.openProducer("2");
+    }
+    Producer session = openProxiedSession(name);
+    cluster.runForSeconds(30);
+    cluster.waitFor(session.send(List.of(1L, 1L)));
+    session.abort();
+    cluster.runForSeconds(5);
+    if (changesLeader) {
+      cluster.consensus.deposeLeader();
+    }
+
+    cluster.runForSeconds(63);
+    assertThat(getMemberNames()).contains(name);
+    cluster.runForSeconds(7);
+    assertThat(getMemberNames()).doesNotContain(name);
+  }
+
+  @Test
+  void directSuccessorOfAGatewayGetsNoFurtherTime() {
+    startOtherMembers();
+    openProxiedSession("2");
+
+    cluster.openProducer("2").abort();
+    cluster.runForSeconds(15);
+
+    assertThat(getMemberNames()).containsExactly("0", "1");
+  }
+
+  private void startOtherMembers() {
+    cluster.deploy(3, 10_000);
+    cluster.openProducer("0");
+    cluster.openProducer("1");
+  }
+
+  private Producer openProxiedSession(String name) {
+    return cluster.waitFor(
+        cluster
+            .connect(cluster.simulation.addClient())
+            .openProducer(
+                ProducerOptions.of(SimulatedControlPlane.SOURCE, name),
+                new SessionStart.ProxiedOpening(null)));
+  }
+
+  private List<String> getMemberNames() {
+    return cluster.getMetadata().getProducers(0).stream()
+        .filter(ProducerRecord::isMember)
+        .map(ProducerRecord::name)
+        .toList();
+  }
+}
