@@ -1,6 +1,7 @@
 """The JSON and URL forms of values."""
 
 import json
+from collections.abc import Iterator, Sequence
 from datetime import date
 from decimal import Decimal
 from typing import Any
@@ -8,8 +9,20 @@ from urllib.parse import quote
 
 
 def encode_json(value: object) -> bytes:
-    """Returns one line. A datetime, date or Decimal becomes its exact text."""
-    return json.dumps(value, separators=(",", ":"), default=format_value).encode()
+    """Returns one line. A datetime, date or Decimal becomes its exact text, and an unpaired surrogate its JSON escape."""
+    return json.dumps(value, separators=(",", ":"), default=format_value, ensure_ascii=False).encode(errors="backslashreplace")
+
+
+def split_requests(items: Sequence[bytes], max_item_count: int, max_bytes: int) -> Iterator[tuple[int, int]]:
+    """Yields the start and end index of each request, which has at least one item, and one separator after each."""
+    start = byte_count = 0
+    for index, item in enumerate(items):
+        if index > start and (index - start == max_item_count or byte_count + len(item) > max_bytes):
+            yield start, index
+            start, byte_count = index, 0
+        byte_count += len(item) + 1
+    if items:
+        yield start, len(items)
 
 
 def format_value(value: object) -> str:

@@ -2,19 +2,19 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 
-from sealflow.encoding import create_path, encode_json
+from sealflow.encoding import create_path, encode_json, split_requests
 from sealflow.errors import SealflowError
 from sealflow.transport import Transport
 
 # Well below the gateway's limits, so that a request ends within one attempt's timeout.
 MAX_REQUEST_RECORD_COUNT = 10_000
 MAX_REQUEST_BYTES = 4 << 20
-# The gateway's limit for a body.
-MAX_RECORD_BYTES = 16 << 20
+# The gateway's limit for a line, in UTF-16 code units.
+MAX_RECORD_LENGTH = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -70,9 +70,7 @@ class Producer:
             raise TypeError("records must be an iterable of mappings, but is one mapping")
         if first_sequence is not None and first_sequence < 0:
             raise ValueError(f"first_sequence {first_sequence} is negative")
-        lines = [encode_json(dict(record)) for record in records]
-        if any(len(line) > MAX_RECORD_BYTES for line in lines):
-            raise ValueError(f"a record exceeds {MAX_RECORD_BYTES} bytes, so nothing is sent")
+        lines = [_encode_record(record) for record in records]
         with self._lock:
             start = self._next_sequence if first_sequence is None else first_sequence
             if self._unfinished_call not in (None, (start, lines)):
@@ -113,12 +111,15 @@ class Producer:
         saved_count = duplicate_count = 0
         rejections: list[Rejection] = []
         next_sequence = self._next_sequence
-        for start, end in _split_requests(lines):
+        # The bounds depend only on lines, so a repeated call repeats its requests.
+        for start, end in split_requests(lines, MAX_REQUEST_RECORD_COUNT, MAX_REQUEST_BYTES):
             query = {"first_sequence": first_sequence + start, "session": self._token}
             answer = self._transport.send_request("POST", self._path + "/events", query, b"\n".join(lines[start:end])).parse_json()
             saved_count += answer["saved"]
             duplicate_count += answer["duplicates"]
             rejections += [Rejection(start + each["line"] - 1, each["code"], each["reason"]) for each in answer["rejected"]]
+            length_reason = f"the JSON text of the record exceeds {MAX_RECORD_LENGTH} characters"
+            rejections += [Rejection(index, "INVALID_EVENT", length_reason) for index in range(start, end) if not lines[index]]
             if answer.get("code") != "SEQUENCE_CONFLICT":
                 next_sequence = max(next_sequence, first_sequence + end)
             if answer.get("code") in ("SEQUENCE_CONFLICT", "OUTCOME_UNKNOWN"):
@@ -128,7 +129,7 @@ class Producer:
         self._next_sequence, self._unfinished_call = next_sequence, None
         result = SendResult(saved_count, duplicate_count)
         if rejections:
-            raise RejectedRecordsError(rejections, result)
+            raise RejectedRecordsError(sorted(rejections, key=lambda rejection: rejection.index), result)
         return result
 
     def _send_seal(self, before: object, keys: Iterable[object] | None, ranges: Iterable[tuple[object, object]] | None) -> None:
@@ -141,13 +142,8 @@ class Producer:
             self._transport.send_request("POST", self._path + "/seal", {"session": self._token}, encode_json(seal))
 
 
-def _split_requests(lines: Sequence[bytes]) -> Iterator[tuple[int, int]]:
-    """Yields the start and end index of each request. They depend only on lines, so a repeated call repeats its requests."""
-    start = byte_count = 0
-    for index, line in enumerate(lines):
-        if index > start and (index - start == MAX_REQUEST_RECORD_COUNT or byte_count + len(line) > MAX_REQUEST_BYTES):
-            yield start, index
-            start, byte_count = index, 0
-        byte_count += len(line) + 1
-    if lines:
-        yield start, len(lines)
+def _encode_record(record: Mapping[str, object]) -> bytes:
+    """Returns a blank line, which only uses its sequence number, for a record at which the gateway would refuse the whole request."""
+    line = encode_json(dict(record))
+    is_too_long = len(line) > MAX_RECORD_LENGTH and len(line.decode().encode("utf-16-le")) // 2 > MAX_RECORD_LENGTH
+    return b"" if is_too_long else line

@@ -2,15 +2,18 @@
 
 import threading
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
 
-from sealflow.encoding import create_path, decode_decimals, encode_json
+from sealflow.encoding import create_path, decode_decimals, encode_json, split_requests
+from sealflow.errors import SealflowError
 from sealflow.transport import Transport
 
 # The gateway's limit for one request.
 MAX_REQUEST_KEY_COUNT = 10_000
+# Leaves half of the gateway's limit for a body to the cursor and the other members.
+MAX_REQUEST_KEY_BYTES = 512 << 10
 # How long a gateway waits for a replica that can answer, before the client tries the next gateway.
 WAIT_SECONDS = 1
 
@@ -21,6 +24,8 @@ class Answer:
 
     record: dict[str, Any] | None
     complete_before: datetime | None
+    # The position in the sink that the answer reflects, from which a consumer gets every later record of the key.
+    cursor: str = field(default="", compare=False, repr=False)
 
 
 class Table:
@@ -34,7 +39,7 @@ class Table:
 
     @property
     def cursor(self) -> str | None:
-        """Covers all answers so far. A table that is opened with it gives no older ones."""
+        """Covers all answers so far. A table that is opened with it gives no older ones. A consumer continues from Answer.cursor."""
         return self._cursor
 
     def get(self, key: object, *, complete_before: datetime | None = None) -> Answer:
@@ -48,22 +53,27 @@ class Table:
         key_list = list(keys)
         answers: list[Answer] = []
         with self._lock:
-            for start in range(0, len(key_list), MAX_REQUEST_KEY_COUNT):
-                request = {
-                    "keys": key_list[start : start + MAX_REQUEST_KEY_COUNT],
-                    "complete_before": complete_before,
-                    "cursor": self._cursor,
-                    "wait_ms": WAIT_SECONDS * 1000,
-                }
-                body = encode_json({name: value for name, value in request.items() if value is not None})
-                response = self._transport.send_request("POST", self._path, {"decimals": "object"}, body, WAIT_SECONDS).parse_json()
-                answers += map(_parse_answer, response["answers"])
-                self._cursor = response["cursor"]
+            for start, end in split_requests([encode_json(key) for key in key_list], MAX_REQUEST_KEY_COUNT, MAX_REQUEST_KEY_BYTES):
+                answers += self._look_up_keys(key_list[start:end], complete_before)
         return answers
+
+    def _look_up_keys(self, keys: list[object], complete_before: datetime | None) -> list[Answer]:
+        """Halves keys until the gateway can hold their records."""
+        request = {"keys": keys, "complete_before": complete_before, "cursor": self._cursor, "wait_ms": WAIT_SECONDS * 1000}
+        body = encode_json({name: value for name, value in request.items() if value is not None})
+        try:
+            response = self._transport.send_request("POST", self._path, {"decimals": "object"}, body, WAIT_SECONDS).parse_json()
+        except SealflowError as error:
+            if error.code != "BODY_TOO_LARGE" or len(keys) == 1:
+                raise
+            middle = len(keys) // 2
+            return self._look_up_keys(keys[:middle], complete_before) + self._look_up_keys(keys[middle:], complete_before)
+        self._cursor = response["cursor"]
+        return [_parse_answer(answer) for answer in response["answers"]]
 
 
 def _parse_answer(answer: dict[str, Any]) -> Answer:
-    return Answer(answer["record"] and decode_decimals(answer["record"]), _parse_time(answer["complete_before"]))
+    return Answer(answer["record"] and decode_decimals(answer["record"]), _parse_time(answer["complete_before"]), answer["cursor"])
 
 
 def _parse_time(text: str | None) -> datetime | None:

@@ -1,7 +1,8 @@
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
-from cluster import ClusterTestCase
+from cluster import TIMEOUT_SECONDS, ClusterTestCase
 
 import sealflow
 
@@ -22,11 +23,19 @@ sources:
   prices:
     fields: {price: {type: decimal, scale: 2}, units: {type: decimal, scale: 0}, time: timestamp, weight: float64}
     seal: [time]
+  notes:
+    fields: {id: int64, time: timestamp, text: string}
+    seal: [time]
+  versions:
+    fields: {id: int64, time: timestamp}
+    seal: [time]
 components:
   totals: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
   hourly: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
 sinks:
   - payments
+  - {stream: notes, key: [id]}
+  - {stream: versions, key: [id]}
   - {stream: prices, key: [price]}
   - {stream: totals, key: [merchant]}
   - {stream: hourly, key: [merchant, hour]}
@@ -52,6 +61,36 @@ sinks:
         self.assertEqual(client.open_table("hourly").get((merchant, START), complete_before=START + HOUR).record["total"], 5)
         with self.assertRaises(sealflow.UnavailableError):
             self.connect(timeout_seconds=1).open_table("totals").get(merchant, complete_before=START + 9 * HOUR)
+
+    def test_consumer_continues_from_the_cursor_of_an_answer(self):
+        client = self.connect()
+        producer, table = client.open_producer("versions", "0"), client.open_table("versions")
+        answers = []
+        for hour in (START, START + HOUR):
+            producer.send([{"id": 1, "time": hour}])
+            producer.seal(hour + HOUR)
+            answers.append(table.get(1, complete_before=hour + HOUR))
+            self.assertEqual(table.cursor, answers[-1].cursor)
+
+        self.assertEqual(self.read_records(client.open_consumer("versions", cursor=answers[0].cursor), 1), [answers[1].record])
+
+    def test_long_keys_are_split_into_several_requests(self):
+        answers = self.connect().open_table("totals").get_many(f"{index:0120}" for index in range(10_000))
+
+        self.assertEqual([answer.record for answer in answers], [None] * 10_000)
+
+    def test_concurrent_lookups_of_large_records_fit_the_gateway(self):
+        client = self.connect(self.urls[0], attempt_timeout_seconds=TIMEOUT_SECONDS)
+        producer = client.open_producer("notes", "0")
+        producer.send([{"id": 1, "time": START, "text": "x" * 100_000}])
+        producer.seal(START + HOUR)
+
+        def count_characters(_):
+            answers = client.open_table("notes").get_many([1] * 700, complete_before=START + HOUR)
+            return sum(len(answer.record["text"]) for answer in answers)
+
+        with ThreadPoolExecutor(8) as executor:
+            self.assertEqual(list(executor.map(count_characters, range(8))), [70_000_000] * 8)
 
     def test_decimals_keep_every_digit(self):
         client, price = self.connect(), Decimal("9999999999999999.99")

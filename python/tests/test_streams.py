@@ -6,7 +6,7 @@ from cluster import TIMEOUT_SECONDS, ClusterTestCase
 import sealflow
 
 START = datetime(2026, 1, 1, 10, tzinfo=UTC)
-PLAIN_SOURCES = ["lost_answer", "unfinished", "restarted", "large", "subscribed", "replayed", "truncated"]
+PLAIN_SOURCES = ["lost_answer", "unfinished", "restarted", "large", "subscribed", "replayed", "truncated", "long"]
 
 
 def create_records(ids):
@@ -45,6 +45,21 @@ sinks: [totals, {", ".join(PLAIN_SOURCES)}]
         producer.send([{"merchant": "other", "time": START, "amount": 100}])
         producer.seal_all()
         self.assertEqual([record["total"] for record in self.read_records(consumer, 1)], [107])
+
+    def test_long_record_is_saved_or_rejected_alone(self):
+        client = self.connect()
+        producer = client.open_producer("long", "0")
+        notes = ["\u0436" * 1_000_000, "x" * 1_200_000, "", "\U0001f600" * 500_000, "\U0001f600" * 600_000, "\ud800", "x" * (17 << 20)]
+        records = [{"id": index, "note": note} for index, note in enumerate(notes)]
+
+        for expected_result in (sealflow.SendResult(4, 0), sealflow.SendResult(0, 4)):
+            with self.assert_error_code("INVALID_EVENT") as context:
+                producer.send(records, first_sequence=0)
+            self.assertEqual([each.index for each in context.exception.rejections], [1, 4, 6])
+            self.assertEqual(context.exception.result, expected_result)
+
+        producer.send(create_records([7]))
+        self.assertEqual(self.read_records(client.open_consumer("long"), 5), create_records([0, 2, 3, 5, 7]))
 
     def test_lost_answer_is_repeated_at_the_next_gateway(self):
         proxy = self.start_proxy(self.urls[0])

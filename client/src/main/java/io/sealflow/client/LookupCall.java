@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one call of a {@link SinkTable}, and their answers so far. */
@@ -26,14 +27,17 @@ final class LookupCall {
     }
 
     void setAnswer(LookupAnswer answer) {
-      call.answers[index] = answer;
-      call.recordBytes += answer.getRecordBytes();
-      if (call.recordBytes > MAX_RECORD_BYTES) {
-        call.result.completeExceptionally(
-            new IllegalArgumentException(
-                "the records of the %d keys exceed %d bytes; look up fewer at a time"
-                    .formatted(call.answers.length, MAX_RECORD_BYTES)));
+      if (isFailed()) {
+        return;
       }
+      call.recordBytes += answer.getRecordBytes();
+      try {
+        call.sizeCheck.accept(call.recordBytes);
+      } catch (RuntimeException refusal) {
+        call.fail(refusal);
+        return;
+      }
+      call.answers[index] = answer;
       if (--call.missingCount == 0) {
         call.result.complete(Collections.unmodifiableList(Arrays.asList(call.answers)));
       }
@@ -43,12 +47,14 @@ final class LookupCall {
   private final Schema keySchema;
   private final List<byte[]> keys;
   private final Requirement requirement;
+  private final LongConsumer sizeCheck;
   private final LookupAnswer[] answers;
   private final CompletableFuture<List<LookupAnswer>> result = new CompletableFuture<>();
   private int missingCount;
   private long recordBytes;
 
-  LookupCall(Schema keySchema, List<byte[]> keys, Requirement requirement) {
+  LookupCall(Schema keySchema, List<byte[]> keys, Requirement requirement, LongConsumer sizeCheck) {
+    this.sizeCheck = sizeCheck;
     this.keySchema = keySchema;
     this.keys = keys;
     this.requirement = requirement;
@@ -78,6 +84,22 @@ final class LookupCall {
   }
 
   static void failItems(List<Item> items, RuntimeException failure) {
-    items.forEach(item -> item.call.result.completeExceptionally(failure));
+    items.forEach(item -> item.call.fail(failure));
+  }
+
+  /** The default limit on the records of a call. */
+  static void checkRecordBytes(long byteCount) {
+    if (byteCount > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "the records of the keys exceed %d bytes; look up fewer at a time".formatted(MAX_RECORD_BYTES));
+    }
+  }
+
+  /** Drops the answers, because the requests to other shards still refer to this call. */
+  private void fail(RuntimeException failure) {
+    if (!result.isDone()) {
+      Arrays.fill(answers, null);
+      result.completeExceptionally(failure);
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +89,7 @@ public final class SinkTable {
   /** Looks up the key with {@code values}. */
   public CompletableFuture<LookupAnswer> lookUpKey(@Nullable Object @Nullable ... values) {
     // A single null arrives as a null array.
-    return startCall(Collections.singletonList(values == null ? null : Arrays.asList(values)))
+    return lookUpKeys(Collections.singletonList(values == null ? null : Arrays.asList(values)))
         .thenApply(answers -> answers.get(0));
   }
 
@@ -97,7 +98,7 @@ public final class SinkTable {
    * answers are in their order.
    */
   public CompletableFuture<List<LookupAnswer>> lookUpKeys(List<? extends @Nullable Object> keys) {
-    return startCall(keys);
+    return lookUpKeys(keys, LookupCall::checkRecordBytes);
   }
 
   /**
@@ -107,10 +108,16 @@ public final class SinkTable {
     return session.getLatestCursor();
   }
 
-  private CompletableFuture<List<LookupAnswer>> startCall(List<? extends @Nullable Object> keys) {
+  /**
+   * As {@link #lookUpKeys(List)}, with another limit than 64 MiB on the records.
+   *
+   * @param sizeCheck gets their total size on the event loop before each further one is retained,
+   *     and fails the call by throwing
+   */
+  public CompletableFuture<List<LookupAnswer>> lookUpKeys(List<? extends @Nullable Object> keys, LongConsumer sizeCheck) {
     try {
       Schema keySchema = getKeySchema();
-      LookupCall call = new LookupCall(keySchema, encodeKeys(keySchema, keys), requirement);
+      LookupCall call = new LookupCall(keySchema, encodeKeys(keySchema, keys), requirement, sizeCheck);
       session.submitCall(call);
       return results.trackResult(call.getResult());
     } catch (ConsumerException failure) {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The text forms of the keys and answers of lookups, for commands and HTTP. */
@@ -57,40 +58,38 @@ public final class LookupText {
 
   /** Returns one line with the JSON object of {@code answer}. */
   public static byte[] formatAnswer(LookupAnswer answer) throws IOException {
-    return formatAnswer(answer, DecimalNotation.NUMBER);
-  }
-
-  /** As {@link #formatAnswer(LookupAnswer)}, with {@code decimals}. */
-  public static byte[] formatAnswer(LookupAnswer answer, DecimalNotation decimals)
-      throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
-    try (JsonGenerator generator = JSON.createGenerator(output)) {
-      writeAnswer(answer, decimals, generator);
-      generator.writeRaw('\n');
-    }
+    writeAnswer(answer, DecimalNotation.NUMBER, output);
     return output.toByteArray();
   }
 
-  /** Returns one line with {@code answers}, and with a {@code cursor} that follows them all. */
-  public static byte[] formatAnswers(
-      List<LookupAnswer> answers, @Nullable Cursor cursor, DecimalNotation decimals)
+  /** Writes one line with the JSON object of {@code answer}. */
+  public static void writeAnswer(LookupAnswer answer, DecimalNotation decimals, OutputStream output)
       throws IOException {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = JSON.createGenerator(output)) {
+      writeObject(answer, decimals, generator);
+      generator.writeRaw('\n');
+    }
+  }
+
+  /** Writes one line with {@code answers}, and with a {@code cursor} that follows them all. */
+  public static void writeAnswers(
+      List<LookupAnswer> answers, @Nullable Cursor cursor, DecimalNotation decimals, OutputStream output)
+      throws IOException {
     try (JsonGenerator generator = JSON.createGenerator(output)) {
       generator.writeStartObject();
       generator.writeArrayFieldStart("answers");
       for (LookupAnswer answer : answers) {
-        writeAnswer(answer, decimals, generator);
+        writeObject(answer, decimals, generator);
       }
       generator.writeEndArray();
       generator.writeStringField("cursor", Objects.toString(cursor, null));
       generator.writeEndObject();
       generator.writeRaw('\n');
     }
-    return output.toByteArray();
   }
 
-  private static void writeAnswer(
+  private static void writeObject(
       LookupAnswer answer, DecimalNotation decimals, JsonGenerator generator) throws IOException {
     generator.writeStartObject();
     generator.writeFieldName("record");

@@ -112,7 +112,7 @@ public final class GatewayHandler implements HttpServer.Handler {
           throw new HttpFailure(
               503, "UNAVAILABLE", "the gateway has not joined the cluster; repeat the request");
         }
-        // A lookup needs little memory, and must not queue behind reads that wait for records.
+        // A lookup reserves its own memory, and must not queue behind reads that wait for records.
         if (!LOOKUP_PATH.matcher(exchange.getUri().getRawPath()).matches()) {
           request.acquirePermit(permits);
         }
@@ -179,9 +179,9 @@ public final class GatewayHandler implements HttpServer.Handler {
     };
   }
 
-  private static List<Route> createLookupRoutes(SealflowClient client) {
+  private static List<Route> createLookupRoutes(SealflowClient client, MemorySemaphore responseMemory) {
     LookupEndpoints lookups =
-        new LookupEndpoints(client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES));
+        new LookupEndpoints(client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES), responseMemory);
     return List.of(
         new Route(
             "GET",
@@ -204,13 +204,14 @@ public final class GatewayHandler implements HttpServer.Handler {
               new MemorySemaphore(HEAP_BYTES / 5, SMALL_REQUEST_BYTES),
               controllerPermits,
               new EventPermits(new MemorySemaphore(HEAP_BYTES / 16, 0)));
+      MemorySemaphore responseMemory = new MemorySemaphore(HEAP_BYTES / 3, SMALL_REQUEST_BYTES);
       SinkEndpoints sinks =
           new SinkEndpoints(
               client,
-              new MemorySemaphore(HEAP_BYTES / 3, SMALL_REQUEST_BYTES),
+              responseMemory,
               subscriptionReadPermits);
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
-      routes = new ArrayList<>(createLookupRoutes(client));
+      routes = new ArrayList<>(createLookupRoutes(client, responseMemory));
       Collections.addAll(
           routes,
           new Route("GET", "/", List.of(), (request, _, _) -> status.sendPage(request)),

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that look up keys in the tables of sinks. */
@@ -30,7 +31,7 @@ final class LookupEndpoints {
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** The heap of a parsed key, its answer and its text, for a record of ordinary size. */
+  /** Half is the heap of a parsed key and its answer, and half that of a short record and its text. */
   private static final long BYTES_PER_KEY = 2048;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
@@ -42,25 +43,29 @@ final class LookupEndpoints {
       @Nullable String cursor,
       @Nullable Long waitMs) {}
 
+  private interface AnswerWriter {
+    void writeAnswers(List<LookupAnswer> answers, DecimalNotation decimals, OutputStream output) throws IOException;
+  }
+
   private final SealflowClient client;
-  private final MemorySemaphore memory;
+  private final MemorySemaphore keyMemory;
+  private final MemorySemaphore responseMemory;
   private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
 
-  LookupEndpoints(SealflowClient client, MemorySemaphore memory) {
+  LookupEndpoints(SealflowClient client, MemorySemaphore keyMemory, MemorySemaphore responseMemory) {
     this.client = client;
-    this.memory = memory;
+    this.keyMemory = keyMemory;
+    this.responseMemory = responseMemory;
   }
 
   /** {@code values} has the text of each key field. */
   void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
     SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
-    Object[] key = LookupText.parseKey(table.getKeySchema(), values).toArray();
-    request.sendBytes(
-        200,
-        "application/json",
-        LookupText.formatAnswer(
-            awaitResult(request, table.lookUpKey(key)),
-            DecimalNotation.parse(request.getParameter("decimals"))));
+    sendAnswers(
+        request,
+        table,
+        List.of(LookupText.parseKey(table.getKeySchema(), values)),
+        (answers, decimals, output) -> LookupText.writeAnswer(answers.getFirst(), decimals, output));
   }
 
   void lookUpKeys(Request request, String sink) throws IOException {
@@ -70,7 +75,7 @@ final class LookupEndpoints {
           "the body of a lookup exceeds " + MAX_BODY_BYTES + " bytes");
     }
     request.reserveMemory(
-        memory,
+        keyMemory,
         BYTES_PER_KEY * Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
     BatchBody body = request.readJson(BatchBody.class);
     JsonNode keys = body.keys;
@@ -80,21 +85,33 @@ final class LookupEndpoints {
     }
     SinkTable table = openTable(request, sink, body);
     Schema keySchema = table.getKeySchema();
-    List<LookupAnswer> answers =
-        awaitResult(
-            request,
-            table.lookUpKeys(
-                keys.valueStream()
-                    .map(key -> LookupText.parseKey(keySchema, getTexts(key)))
-                    .toList()));
+    sendAnswers(
+        request,
+        table,
+        keys.valueStream().map(key -> LookupText.parseKey(keySchema, getTexts(key))).toList(),
+        (answers, decimals, output) ->
+            LookupText.writeAnswers(answers, findCoveringCursor(answers, table), decimals, output));
+  }
+
+  private void sendAnswers(Request request, SinkTable table, List<?> keys, AnswerWriter writer)
+      throws IOException {
+    DecimalNotation decimals = DecimalNotation.parse(request.getParameter("decimals"));
+    LookupMemory memory = new LookupMemory(responseMemory, Math.max(Request.CHUNK_BYTES, BYTES_PER_KEY / 2 * keys.size()));
+    byte[] text =
+        memory.createText(
+            output ->
+                writer.writeAnswers(awaitResult(request, table.lookUpKeys(keys, memory::reserveRecords)), decimals, output),
+            request::addReservation);
     request.checkCredential();
-    request.sendBytes(
-        200,
-        "application/json",
-        LookupText.formatAnswers(
-            answers,
-            table.getLatestCursor(),
-            DecimalNotation.parse(request.getParameter("decimals"))));
+    request.sendBytes(200, "application/json", text);
+  }
+
+  /** Prefers the cursor that all {@code answers} share, from which a consumer skips no record. */
+  private static @Nullable Cursor findCoveringCursor(List<LookupAnswer> answers, SinkTable table) {
+    Cursor first = answers.isEmpty() ? null : answers.getFirst().getCursor();
+    return first != null && answers.stream().map(LookupAnswer::getCursor).allMatch(first::equals)
+        ? first
+        : table.getLatestCursor();
   }
 
   private static List<@Nullable String> getTexts(JsonNode key) {
@@ -142,7 +159,7 @@ final class LookupEndpoints {
     try {
       return result.join();
     } catch (CompletionException failure) {
-      if (HttpFailure.fromException(failure).getStatus() == 503) {
+      if (!LookupMemory.isShortage(failure) && HttpFailure.fromException(failure).getStatus() == 503) {
         request.setHeader("Retry-After", "1");
       }
       throw failure;

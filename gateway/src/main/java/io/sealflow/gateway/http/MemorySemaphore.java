@@ -48,6 +48,11 @@ final class MemorySemaphore {
     return units.tryAcquire(count) ? new Reservation(count) : null;
   }
 
+  /** Returns the smallest request that is not exempt. */
+  long getMinCountedBytes() {
+    return exemptBytes + 1;
+  }
+
   boolean isExempt(long byteCount) {
     return byteCount <= exemptBytes;
   }

@@ -136,6 +136,11 @@ final class Request {
     reservations.add(pool.reserveBytes(byteCount));
   }
 
+  /** Takes over {@code reservation}, as if {@link #reserveMemory} had made it. */
+  void addReservation(MemorySemaphore.Reservation reservation) {
+    reservations.add(reservation);
+  }
+
   /** As {@link #reserveMemory}, but other requests use this one's permit while it waits. */
   void reserveMemoryWithoutPermit(MemorySemaphore pool, long byteCount) {
     if (!pool.isExempt(byteCount)) {
