@@ -21,6 +21,14 @@ final class EventsRequest extends ProducerRequest {
   /** The future of a single send, with a caller's callback. */
   private static final int ROW_FUTURE_BYTES = 128;
 
+  /** The sequence number, the hash and the digest of a row. */
+  private static final int ROW_BYTES = 3 * Long.BYTES;
+
+  private static final int STRING_OVERHEAD_BYTES = 48;
+
+  /** What the request holds of the client's {@link BufferMemory}. */
+  long bufferedBytes;
+
   /** Has no columns after {@link #releaseRows}. */
   Batch batch;
 
@@ -79,6 +87,31 @@ final class EventsRequest extends ProducerRequest {
     this.sequences = sequences;
     this.batchFuture = batchFuture;
     this.rowFutures = rowFutures;
+  }
+
+  /** Returns about how much memory the request for {@code batch} retains. */
+  static long estimateBatchBytes(Batch batch) {
+    long byteCount = FIXED_BYTES + (long) ROW_BYTES * batch.rowCount();
+    for (Column column : batch.columns()) {
+      byteCount += (Long.BYTES + 1L) * batch.rowCount();
+      for (String text : column.dictionary()) {
+        byteCount += estimateStringBytes(text);
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns about how much memory the single send of {@code values} retains. */
+  static long estimateRowBytes(List<? extends @Nullable Object> values) {
+    long byteCount = ROW_FUTURE_BYTES + ROW_BYTES + (Long.BYTES + 1L) * values.size();
+    for (Object value : values) {
+      byteCount += value instanceof String text ? estimateStringBytes(text) : 0;
+    }
+    return byteCount;
+  }
+
+  private static long estimateStringBytes(String text) {
+    return STRING_OVERHEAD_BYTES + (long) Character.BYTES * text.length();
   }
 
   long getSequence(int row) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A future completes when its events are durable on two of three ingest replicas, or fails with
  * a {@link ProducerException}. Futures complete in call order on the client's event loop, so their
  * callbacks must not block. The send methods block while {@link ProducerOptions#maxBufferedEvents}
- * events are unacknowledged.
+ * events are unacknowledged, or while those of the client's producers fill their share of the heap.
  *
  * <p>Each event has a sequence number: by default its predecessor's plus one, starting after {@link
  * #getLastSavedSequence}. Explicit numbers must not be negative and may have gaps. An event whose

@@ -21,6 +21,7 @@ final class ProducerLoops {
 
   private final @Nullable Supplier<SealflowClient> clientFactory;
   private final ReplayMemory replayMemory = new ReplayMemory();
+  private final BufferMemory bufferMemory = new BufferMemory();
   private final CallbackExecutor callbacks;
   private final Producers ownProducers;
   private final List<SealflowClient> furtherClients = new ArrayList<>();
@@ -31,7 +32,7 @@ final class ProducerLoops {
     this.clientFactory = clientFactory;
     callbacks = new CallbackExecutor(client.getLoop());
     client.addCloseListener(cause -> callbacks.close());
-    ownProducers = client.createProducers(replayMemory, callbacks);
+    ownProducers = client.createProducers(replayMemory, bufferMemory, callbacks);
   }
 
   CompletableFuture<ConnectorProducer> openProducer(ProducerOptions options, SessionStart start) {
@@ -49,7 +50,7 @@ final class ProducerLoops {
         .submit(
             () ->
                 further.getService(
-                    Producers.class, () -> further.createProducers(replayMemory, callbacks)))
+                    Producers.class, () -> further.createProducers(replayMemory, bufferMemory, callbacks)))
         .thenComposeAsync(producers -> producers.open(options, start), further.getLoop())
         .whenCompleteAsync((producer, failure) -> {}, callbacks);
   }

@@ -81,6 +81,7 @@ final class ProducerSession {
       boolean isProxied,
       QuorumWriter writer,
       ReplayMemory replayMemory,
+      BufferMemory bufferMemory,
       CallbackExecutor callbacks,
       Consumer<ProducerSession> onRequestsAvailable) {
     this.loop = loop;
@@ -112,6 +113,7 @@ final class ProducerSession {
             sentSource,
             options,
             state.lastSequence() + 1,
+            bufferMemory,
             callbacks::isCallbackThread,
             () -> onRequestsAvailable.accept(this));
   }
@@ -229,7 +231,7 @@ final class ProducerSession {
         && appendedRequests.getFirst().endOffset <= writer.getCommittedOffset()
         && appendedRequests.getFirst().isDecided()) {
       ProducerRequest request = appendedRequests.removeFirst();
-      buffer.releaseWeight(request.getWeight());
+      buffer.releaseRequest(request);
       if (request instanceof EventsRequest events) {
         replayMemory.releaseBytes(events.reservedBytes);
         events.deferredOutcomes.forEach(Runnable::run);
@@ -367,7 +369,7 @@ final class ProducerSession {
     }
     long byteCount = request.estimateReleasedBytes();
     if (replayMemory.reserveBytes(byteCount)) {
-      buffer.releaseWeight(request.getWeight());
+      buffer.releaseRequest(request);
       request.reservedBytes = byteCount;
       request.releaseRows();
     }
@@ -417,7 +419,7 @@ final class ProducerSession {
               assembler.getMarks(), seal.nextKey == null ? seal.region : page.region());
       if (violation != null && regions.isEmpty()) {
         waitingRequests.removeFirst();
-        buffer.releaseWeight(seal.getWeight());
+        buffer.releaseRequest(seal);
         ProducerException refusal = new ProducerException(Code.SEAL_REFUSED, violation);
         callbacks.execute(() -> seal.fail(refusal));
         return true;

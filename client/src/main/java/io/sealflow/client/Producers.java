@@ -34,6 +34,7 @@ final class Producers {
   private final Set<ProducerSession> sessions = new LinkedHashSet<>();
   private final Set<Opening> openings = new LinkedHashSet<>();
   private final ReplayMemory replayMemory;
+  private final BufferMemory bufferMemory;
   private final CallbackExecutor callbacks;
   private final FlushScheduler flushes;
   private EventLoop.@Nullable Timer ticker;
@@ -45,8 +46,10 @@ final class Producers {
       LogWriters writers,
       ControllerClient controllers,
       ReplayMemory replayMemory,
+      BufferMemory bufferMemory,
       CallbackExecutor callbacks) {
     this.replayMemory = replayMemory;
+    this.bufferMemory = bufferMemory;
     this.callbacks = callbacks;
     this.controllers = controllers;
     this.loop = loop;
@@ -146,6 +149,7 @@ final class Producers {
               request.isProxied(),
               writer,
               replayMemory,
+              bufferMemory,
               callbacks,
               flushes::markReady);
       session = opened;

@@ -25,6 +25,13 @@ final class RequestBuffer {
   private static final int MAX_COLLECTED_ROWS = 4096;
   private static final long MAX_COLLECTED_BYTES = 4 << 20;
 
+  /** Single sends reserve this much at a time, so that they rarely take the client's lock. */
+  private static final long MIN_RESERVATION_BYTES = 8 << 10;
+
+  /** Other producers release memory without notifying this buffer. */
+  private static final long MEMORY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final BufferMemory memory;
   private final Source source;
   private final Schema schema;
   private final ProducerOptions options;
@@ -38,6 +45,15 @@ final class RequestBuffer {
   private int maxRowBytes;
   private long nextSequence;
   private long bufferedWeight;
+
+  /** The bytes of the unacknowledged events, and those of them that {@link #rows} collects. */
+  private long usedBytes;
+
+  private long collectedBytes;
+
+  /** What this holds of {@link #memory}; at least {@link #usedBytes}. */
+  private long reservedBytes;
+
   private int callCount;
   private int flushCount;
   private @Nullable ProducerException failure;
@@ -47,9 +63,11 @@ final class RequestBuffer {
       Source source,
       ProducerOptions options,
       long nextSequence,
+      BufferMemory memory,
       BooleanSupplier isCallbackThread,
       Runnable onRequestsAvailable) {
     this.isCallbackThread = isCallbackThread;
+    this.memory = memory;
     this.source = source;
     schema = source.schema();
     this.options = options;
@@ -63,12 +81,14 @@ final class RequestBuffer {
     long sequence;
     int rowBytes;
     List<? extends @Nullable Object> row;
+    long byteCount = EventsRequest.estimateRowBytes(values);
     try {
-      waitForCapacity(1);
+      waitForCapacity(1, byteCount);
       sequence = assignSequences(requestedSequence, 1);
       rowBytes = EventShapes.checkValues(schema, values);
       row = EventShapes.convertTimestamps(source, values);
     } catch (ProducerException error) {
+      releaseUnusedBytes();
       return CompletableFuture.failedFuture(error);
     }
     int rowCount = rows.getRowCount();
@@ -83,6 +103,8 @@ final class RequestBuffer {
     }
     rowSequences[rows.getRowCount()] = sequence;
     rows.addRow(row);
+    usedBytes += byteCount;
+    collectedBytes += byteCount;
     maxRowBytes = Math.max(maxRowBytes, rowBytes);
     CompletableFuture<Long> future = new CompletableFuture<>();
     rowFutures.add(future);
@@ -110,10 +132,13 @@ final class RequestBuffer {
       Batch normalized = EventShapes.normalizeColumns(schema, batch);
       // Outside the lock and the event loop, which bounds the rate of all producers of a client.
       long[] rowHashes = RowDigests.hashRows(schema, normalized);
+      long byteCount = EventsRequest.estimateBatchBytes(normalized);
       synchronized (this) {
-        long firstSequence = admitBatch(requestedSequence, sequences, batch.rowCount());
+        long firstSequence = admitBatch(requestedSequence, sequences, batch.rowCount(), byteCount);
         EventsRequest request =
             new EventsRequest(normalized, rowBytes, firstSequence, sequences, future, List.of());
+        request.bufferedBytes = byteCount;
+        usedBytes += byteCount;
         request.rowHashes = rowHashes;
         request.predictedLateRows = predictedLateRows;
         addRequest(request);
@@ -135,7 +160,7 @@ final class RequestBuffer {
   /** Seals have room of their own, so that events never block the marks that would free them. */
   private synchronized CompletableFuture<Void> addSealRequest(SealRequest request) {
     try {
-      waitForCapacity(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS));
+      waitForCapacity(-Math.max(options.maxBufferedEvents(), MAX_COLLECTED_ROWS), 0);
       addRequest(request);
       flushCount += request.isFlush ? 1 : 0;
     } catch (ProducerException error) {
@@ -169,14 +194,21 @@ final class RequestBuffer {
         && !events.hasSingleSends();
   }
 
-  synchronized void releaseWeight(long weight) {
-    bufferedWeight -= weight;
+  /** Frees the capacity of {@code request}, if it still holds any. */
+  synchronized void releaseRequest(ProducerRequest request) {
+    bufferedWeight -= request.getWeight();
+    if (request instanceof EventsRequest events) {
+      usedBytes -= events.bufferedBytes;
+      events.bufferedBytes = 0;
+      releaseUnusedBytes();
+    }
     notifyAll();
   }
 
   /** Makes all later calls fail with the first such {@code error}. */
   synchronized void close(ProducerException error) {
     failure = failure == null ? error : failure;
+    releaseUnusedBytes();
     notifyAll();
   }
 
@@ -203,15 +235,15 @@ final class RequestBuffer {
     try {
       return EventShapes.checkBatch(schema, batch);
     } catch (ProducerException error) {
-      var unused = admitBatch(requestedSequence, sequences, batch.rowCount());
+      var unused = admitBatch(requestedSequence, sequences, batch.rowCount(), 0);
       throw error;
     }
   }
 
   /** Waits for capacity, and returns the first sequence number of the batch. */
   private synchronized long admitBatch(
-      long requestedSequence, long @Nullable [] sequences, int rowCount) {
-    waitForCapacity(rowCount);
+      long requestedSequence, long @Nullable [] sequences, int rowCount, long byteCount) {
+    waitForCapacity(rowCount, byteCount);
     return assignSequences(
         requestedSequence,
         sequences == null ? rowCount : sequences[rowCount - 1] - sequences[0] + 1);
@@ -227,29 +259,49 @@ final class RequestBuffer {
   }
 
   /** A request that exceeds the whole buffer is admitted when the buffer is empty. */
-  private void waitForCapacity(long weight) {
+  private void waitForCapacity(long weight, long byteCount) {
     long remainingNanos = mayBlock() ? options.timeout().toNanos() : 0;
-    while (failure == null
-        && bufferedWeight > 0
-        && bufferedWeight + weight > options.maxBufferedEvents()) {
+    while (failure == null) {
+      boolean isFull = bufferedWeight > 0 && bufferedWeight + weight > options.maxBufferedEvents();
+      if (!isFull && reserveBytes(byteCount)) {
+        return;
+      }
       if (remainingNanos <= 0) {
         throw new ProducerException(
             ProducerException.Code.BUFFER_FULL,
-            "%d events are unacknowledged, and maxBufferedEvents is %d"
-                .formatted(bufferedWeight, options.maxBufferedEvents()));
+            isFull ? "%d events are unacknowledged, and maxBufferedEvents is %d"
+                .formatted(bufferedWeight, options.maxBufferedEvents())
+                : "the unacknowledged events of this client's producers fill their share of the heap");
       }
       long startNanos = System.nanoTime();
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        TimeUnit.NANOSECONDS.timedWait(this, isFull ? remainingNanos : Math.min(remainingNanos, MEMORY_POLL_NANOS));
         remainingNanos -= System.nanoTime() - startNanos;
       } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();
         remainingNanos = 0;
       }
     }
-    if (failure != null) {
-      throw failure;
+    throw failure;
+  }
+
+  /** Returns whether the reservation covers {@code byteCount} further bytes. */
+  private boolean reserveBytes(long byteCount) {
+    long missingBytes = usedBytes + byteCount - reservedBytes;
+    if (missingBytes <= 0) {
+      return true;
     }
+    long addedBytes = Math.max(missingBytes, MIN_RESERVATION_BYTES);
+    boolean isReserved = memory.reserveBytes(addedBytes, usedBytes == 0);
+    reservedBytes += isReserved ? addedBytes : 0;
+    return isReserved;
+  }
+
+  /** A closed buffer needs none, because its session drops all requests. */
+  private void releaseUnusedBytes() {
+    long keptBytes = failure == null ? usedBytes : 0;
+    memory.releaseBytes(reservedBytes - keptBytes);
+    reservedBytes = keptBytes;
   }
 
   private void addRequest(ProducerRequest request) {
@@ -262,8 +314,11 @@ final class RequestBuffer {
     int rowCount = rows.getRowCount();
     if (rowCount > 0) {
       long[] sequences = Arrays.copyOf(rowSequences, rowCount);
-      requests.add(
-          new EventsRequest(rows.build(), maxRowBytes, sequences[0], sequences, null, rowFutures));
+      EventsRequest request =
+          new EventsRequest(rows.build(), maxRowBytes, sequences[0], sequences, null, rowFutures);
+      request.bufferedBytes = collectedBytes;
+      collectedBytes = 0;
+      requests.add(request);
       rowFutures = new ArrayList<>(rowCount);
       maxRowBytes = 0;
     }

@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.Field;
@@ -13,18 +14,20 @@ import io.sealflow.protocol.topology.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 class RequestBufferTest {
   private static final Schema SCHEMA = Schema.of(Field.of("text", FieldType.STRING));
 
-  private final RequestBuffer buffer =
-      new RequestBuffer(
-          new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of(), 0),
-          ProducerOptions.of("source", "name").withMaxBufferedEvents(8),
-          0,
-          () -> false,
-          () -> {});
+  private static final int MEMORY_BYTES = 1 << 20;
+  private static final String TEXT = "x".repeat(10_000);
+
+  private final BufferMemory memory = new BufferMemory(MEMORY_BYTES);
+  private final RequestBuffer buffer = createBuffer(8);
 
   @Test
   void numbersTheEventsOfBlockedThreadsWithoutGapsAndWithinTheLimit() {
@@ -39,13 +42,14 @@ class RequestBufferTest {
     long nextSequence = 0;
     while (nextSequence < 2000) {
       long firstSequence = nextSequence;
-      for (ProducerRequest request : buffer.takeRequests()) {
+      List<ProducerRequest> requests = buffer.takeRequests();
+      for (ProducerRequest request : requests) {
         for (int row = 0; row < request.getWeight(); row++) {
           assertThat(((EventsRequest) request).getSequence(row)).isEqualTo(nextSequence++);
         }
       }
       assertThat(nextSequence - firstSequence).isLessThanOrEqualTo(8);
-      buffer.releaseWeight(nextSequence - firstSequence);
+      requests.forEach(buffer::releaseRequest);
       Thread.yield();
     }
   }
@@ -68,6 +72,61 @@ class RequestBufferTest {
     assertRefused(Column.ofStrings(new long[1], new String[1]), "holds null");
     assertRefused(Column.of(FieldType.INT64, new long[1]), "its column is int64");
     assertThat(buffer.takeRequests()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void producersOfAClientShareItsMemory(boolean sendsBatches) {
+    List<RequestBuffer> buffers = Stream.generate(() -> createBuffer(1000)).limit(200).toList();
+    int[] eventCounts = buffers.stream().mapToInt(each -> fillBuffer(each, sendsBatches)).toArray();
+
+    assertThat(IntStream.of(eventCounts).sum() * Character.BYTES * TEXT.length()).isBetween(MEMORY_BYTES / 2, MEMORY_BYTES + 2 * TEXT.length());
+    assertThat(eventCounts[1]).as("events beside a stalled producer").isOne();
+    assertThat(buffers.get(199).addSeal(SealMap.FULL)).isNotDone();
+
+    ProducerException error = new ProducerException(ProducerException.Code.OUTCOME_UNKNOWN, "closed");
+    buffers.stream().skip(1).forEach(each -> each.close(error));
+    buffers.get(0).takeRequests().forEach(buffers.get(0)::releaseRequest);
+    assertThat(fillBuffer(buffers.get(0), sendsBatches)).isEqualTo(eventCounts[0]);
+  }
+
+  @Test
+  void blockedSendContinuesWhenAnotherProducerReleasesMemory() {
+    buffer.addRow(0, List.of("x".repeat(MEMORY_BYTES)));
+    RequestBuffer other = createBuffer(8);
+    Thread sender = new Thread(() -> other.addRow(0, List.of(TEXT)));
+    sender.start();
+    while (sender.getState() != Thread.State.TIMED_WAITING) {
+      assertThat(sender.isAlive()).isTrue();
+      Thread.yield();
+    }
+
+    buffer.takeRequests().forEach(buffer::releaseRequest);
+
+    assertThatCode(sender::join).doesNotThrowAnyException();
+    assertThat(other.takeRequests()).hasSize(1);
+  }
+
+  /** Returns the count of events that {@code target} accepts on its event loop, which never waits. */
+  private static int fillBuffer(RequestBuffer target, boolean sendsBatches) {
+    Batch batch = Batch.of(1, Column.ofStrings(new long[1], new String[] {TEXT}));
+    for (int count = 0; ; count++) {
+      CompletableFuture<?> result = sendsBatches ? target.addBatch(RequestBuffer.NEXT_SEQUENCE, null, batch) : target.addRow(RequestBuffer.NEXT_SEQUENCE, List.of(TEXT));
+      if (result.isDone()) {
+        assertThatThrownBy(result::join).hasMessageContaining("BUFFER_FULL");
+        return count;
+      }
+    }
+  }
+
+  private RequestBuffer createBuffer(int maxEventCount) {
+    return new RequestBuffer(
+        new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of(), 0),
+        ProducerOptions.of("source", "name").withMaxBufferedEvents(maxEventCount),
+        0,
+        memory,
+        () -> false,
+        () -> {});
   }
 
   private void assertRefused(Column column, String expectedMessage) {
