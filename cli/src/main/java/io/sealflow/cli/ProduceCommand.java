@@ -251,6 +251,7 @@ final class ProduceCommand implements Callable<Integer> {
     long nextSequence = producer.getLastSavedSequence() + 1;
     numbering.recordEndSequence(input, nextSequence);
     numbering.recordFiles(input, selection, lastRecords, nextSequence);
+    numbering.forgetFinishedInputs(input, selection, nextSequence);
     numbering.completeInput(input);
   }
 

@@ -177,6 +177,10 @@ class ProduceCommandTest {
 
     assertThat(runProduce("partial", directory).output()).startsWith("0 saved");
     assertThat(readIds("partial")).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 70L);
+
+    Files.move(quoted, quoted.resolveSibling("b.csv.1"));
+    writeFile("b.csv", "id,note\n80,rotated\n");
+    assertThat(runProduce("partial", directory).output()).startsWith("1 saved");
   }
 
   @Test

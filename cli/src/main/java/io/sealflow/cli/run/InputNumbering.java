@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,6 +214,30 @@ public final class InputNumbering {
         catalog.addFile(
             file, hasGrown, input.firstSequence(), lastRecords.get(index) == LastRecord.INVALID);
       }
+    }
+  }
+
+  /**
+   * Forgets the earlier interrupted inputs whose lines are all in {@code selection}, for the change
+   * that completes {@code input}. The catalog then knows their files, and their paths are free for
+   * new ones.
+   */
+  public void forgetFinishedInputs(Input input, InputSelection selection, long nextSequence) {
+    if (selection.fingerprint() == null || input.firstSequence() >= nextSequence) {
+      return;
+    }
+    List<FileSummary> files = selection.parts().stream().map(InputSelection.Part::getFile).toList();
+    inputs
+        .subList(0, findIndex(input.fingerprint(), input.firstSequence()))
+        .removeIf(earlier -> !earlier.isComplete() && containsLinesOf(files, earlier));
+  }
+
+  private static boolean containsLinesOf(List<FileSummary> files, Input interrupted) {
+    try {
+      return !interrupted.getParts().isEmpty() && InputSelector.findParts(interrupted, files) != null;
+    } catch (IOException | UncheckedIOException movedSinceItWasSent) {
+      // The interrupted input stays known, which can only cause a refusal.
+      return false;
     }
   }
 

@@ -116,6 +116,16 @@ public final class InputSelector {
    */
   public @Nullable InputSelection findLinesOf(Input interrupted, InputNumbering numbering)
       throws IOException {
+    List<Part> parts = findParts(interrupted, files);
+    if (parts == null) {
+      return null;
+    }
+    new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files).updateCatalog();
+    return new InputSelection(interrupted.fingerprint(), parts);
+  }
+
+  /** Returns the prefixes of {@code files} that {@code interrupted} has, or null if one is absent. */
+  static @Nullable List<Part> findParts(Input interrupted, List<FileSummary> files) throws IOException {
     List<FilePart> expectedParts =
         interrupted.getParts().stream().filter(part -> part.contents().size() > 0).toList();
     FilePrefixes search =
@@ -146,11 +156,7 @@ public final class InputSelector {
       usedPaths.add(prefix.realPath());
       parts.add(new Part(prefix, part.skippedLineCount()));
     }
-    if (parts.isEmpty()) {
-      return null;
-    }
-    new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files).updateCatalog();
-    return new InputSelection(interrupted.fingerprint(), parts);
+    return parts.isEmpty() ? null : parts;
   }
 
   /** Returns {@code selection} with all of the file at {@code index}, or null if it had that. */

@@ -65,6 +65,22 @@ class InputSelectionTest {
         .isEqualTo(IntStream.range(0, lineCount).boxed().toList());
   }
 
+  @Test
+  void logCanRotateOnceALongerInputHasFinishedTheInterruptedOne() throws IOException {
+    Path log = writeFile("log", "1\n2\n");
+    sendDirectory(null, 1);
+    Files.writeString(log, "3\n", APPEND);
+    sendDirectory(0L, ALL_LINES);
+
+    for (int line = 4; line <= 5; line++) {
+      Files.move(log, log.resolveSibling("log." + line));
+      writeFile("log", line + "\n");
+      sendDirectory(null, ALL_LINES);
+    }
+
+    assertThat(savedLines).containsExactly("1", "2", "3", "4", "5");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"1\n3\n4\n", "1\n", "", "0\n1\n2", "1\n23\n"})
   void otherChangeOfAKnownPathIsRefused(String changedText) throws IOException {
@@ -382,6 +398,7 @@ class InputSelectionTest {
         selection,
         Collections.nCopies(selection.getFileCount(), LastRecord.VALID),
         savedLines.size());
+    numbering.forgetFinishedInputs(input, selection, savedLines.size());
     numbering.completeInput(input);
     return true;
   }
