@@ -2,8 +2,8 @@ package io.sealflow.client;
 
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.log.SessionToken;
-import java.util.function.Predicate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

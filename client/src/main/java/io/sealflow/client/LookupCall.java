@@ -91,7 +91,8 @@ final class LookupCall {
   static void checkRecordBytes(long byteCount) {
     if (byteCount > MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
-          "the records of the keys exceed %d bytes; look up fewer at a time".formatted(MAX_RECORD_BYTES));
+          "the records of the keys exceed %d bytes; look up fewer at a time"
+              .formatted(MAX_RECORD_BYTES));
     }
   }
 

@@ -50,7 +50,8 @@ final class ProducerLoops {
         .submit(
             () ->
                 further.getService(
-                    Producers.class, () -> further.createProducers(replayMemory, bufferMemory, callbacks)))
+                    Producers.class,
+                    () -> further.createProducers(replayMemory, bufferMemory, callbacks)))
         .thenComposeAsync(producers -> producers.open(options, start), further.getLoop())
         .whenCompleteAsync((producer, failure) -> {}, callbacks);
   }

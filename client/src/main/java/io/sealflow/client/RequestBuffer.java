@@ -269,13 +269,15 @@ final class RequestBuffer {
       if (remainingNanos <= 0) {
         throw new ProducerException(
             ProducerException.Code.BUFFER_FULL,
-            isFull ? "%d events are unacknowledged, and maxBufferedEvents is %d"
-                .formatted(bufferedWeight, options.maxBufferedEvents())
+            isFull
+                ? "%d events are unacknowledged, and maxBufferedEvents is %d"
+                    .formatted(bufferedWeight, options.maxBufferedEvents())
                 : "the unacknowledged events of this client's producers fill their share of the heap");
       }
       long startNanos = System.nanoTime();
       try {
-        TimeUnit.NANOSECONDS.timedWait(this, isFull ? remainingNanos : Math.min(remainingNanos, MEMORY_POLL_NANOS));
+        TimeUnit.NANOSECONDS.timedWait(
+            this, isFull ? remainingNanos : Math.min(remainingNanos, MEMORY_POLL_NANOS));
         remainingNanos -= System.nanoTime() - startNanos;
       } catch (InterruptedException interruption) {
         Thread.currentThread().interrupt();

@@ -342,7 +342,8 @@ public final class SealflowClient implements AutoCloseable {
   }
 
   /** Event loop only. */
-  Producers createProducers(ReplayMemory replayMemory, BufferMemory bufferMemory, CallbackExecutor callbacks) {
+  Producers createProducers(
+      ReplayMemory replayMemory, BufferMemory bufferMemory, CallbackExecutor callbacks) {
     if (!IS_WARM_UP_STARTED.getAndSet(true)) {
       var unusedWarmUp = CompletableFuture.runAsync(FailoverWarmUp::linkMessageCode);
     }
@@ -351,7 +352,8 @@ public final class SealflowClient implements AutoCloseable {
             loop,
             new LogWriters(loop, network, getControllerClient()),
             getControllerClient(),
-            replayMemory, bufferMemory,
+            replayMemory,
+            bufferMemory,
             callbacks);
     closeListeners.add(0, cause -> producers.abortAll("the client was closed"));
     var unused = refusal.thenAccept(producers::abortAll);

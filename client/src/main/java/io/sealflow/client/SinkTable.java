@@ -114,10 +114,12 @@ public final class SinkTable {
    * @param sizeCheck gets their total size on the event loop before each further one is retained,
    *     and fails the call by throwing
    */
-  public CompletableFuture<List<LookupAnswer>> lookUpKeys(List<? extends @Nullable Object> keys, LongConsumer sizeCheck) {
+  public CompletableFuture<List<LookupAnswer>> lookUpKeys(
+      List<? extends @Nullable Object> keys, LongConsumer sizeCheck) {
     try {
       Schema keySchema = getKeySchema();
-      LookupCall call = new LookupCall(keySchema, encodeKeys(keySchema, keys), requirement, sizeCheck);
+      LookupCall call =
+          new LookupCall(keySchema, encodeKeys(keySchema, keys), requirement, sizeCheck);
       session.submitCall(call);
       return results.trackResult(call.getResult());
     } catch (ConsumerException failure) {

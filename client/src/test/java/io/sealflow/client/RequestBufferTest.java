@@ -14,11 +14,11 @@ import io.sealflow.protocol.topology.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 class RequestBufferTest {
   private static final Schema SCHEMA = Schema.of(Field.of("text", FieldType.STRING));
@@ -80,11 +80,13 @@ class RequestBufferTest {
     List<RequestBuffer> buffers = Stream.generate(() -> createBuffer(1000)).limit(200).toList();
     int[] eventCounts = buffers.stream().mapToInt(each -> fillBuffer(each, sendsBatches)).toArray();
 
-    assertThat(IntStream.of(eventCounts).sum() * Character.BYTES * TEXT.length()).isBetween(MEMORY_BYTES / 2, MEMORY_BYTES + 2 * TEXT.length());
+    assertThat(IntStream.of(eventCounts).sum() * Character.BYTES * TEXT.length())
+        .isBetween(MEMORY_BYTES / 2, MEMORY_BYTES + 2 * TEXT.length());
     assertThat(eventCounts[1]).as("events beside a stalled producer").isOne();
     assertThat(buffers.get(199).addSeal(SealMap.FULL)).isNotDone();
 
-    ProducerException error = new ProducerException(ProducerException.Code.OUTCOME_UNKNOWN, "closed");
+    ProducerException error =
+        new ProducerException(ProducerException.Code.OUTCOME_UNKNOWN, "closed");
     buffers.stream().skip(1).forEach(each -> each.close(error));
     buffers.get(0).takeRequests().forEach(buffers.get(0)::releaseRequest);
     assertThat(fillBuffer(buffers.get(0), sendsBatches)).isEqualTo(eventCounts[0]);
@@ -107,11 +109,16 @@ class RequestBufferTest {
     assertThat(other.takeRequests()).hasSize(1);
   }
 
-  /** Returns the count of events that {@code target} accepts on its event loop, which never waits. */
+  /**
+   * Returns the count of events that {@code target} accepts on its event loop, which never waits.
+   */
   private static int fillBuffer(RequestBuffer target, boolean sendsBatches) {
     Batch batch = Batch.of(1, Column.ofStrings(new long[1], new String[] {TEXT}));
     for (int count = 0; ; count++) {
-      CompletableFuture<?> result = sendsBatches ? target.addBatch(RequestBuffer.NEXT_SEQUENCE, null, batch) : target.addRow(RequestBuffer.NEXT_SEQUENCE, List.of(TEXT));
+      CompletableFuture<?> result =
+          sendsBatches
+              ? target.addBatch(RequestBuffer.NEXT_SEQUENCE, null, batch)
+              : target.addRow(RequestBuffer.NEXT_SEQUENCE, List.of(TEXT));
       if (result.isDone()) {
         assertThatThrownBy(result::join).hasMessageContaining("BUFFER_FULL");
         return count;

@@ -22,17 +22,17 @@ import io.sealflow.protocol.wire.Principal;
 import io.sealflow.protocol.wire.Principal.Role;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replacements that add, change or remove a source while producers use it. */
@@ -195,7 +195,13 @@ class SourceReplacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"time: timestamp, fee: {type: int64, optional: true}", "time: {type: timestamp, unit: s}", "time: {type: timestamp, time_zone: Europe/Berlin}", "time: {type: timestamp, path: event.time}"})
+  @ValueSource(
+      strings = {
+        "time: timestamp, fee: {type: int64, optional: true}",
+        "time: {type: timestamp, unit: s}",
+        "time: {type: timestamp, time_zone: Europe/Berlin}",
+        "time: {type: timestamp, path: event.time}"
+      })
   void changedInputFencesOnlyTheSessionsOfGateways(String fields) {
     deployPipeline(EVENTS, "events");
     Producer direct = waitFor(client.openProducer(ProducerOptions.of("events", "0")));
@@ -204,21 +210,27 @@ class SourceReplacementTest {
 
     waitFor(startReplacement(changed, "events"));
 
-    assertThatThrownBy(() -> waitFor(proxied.send(List.of(1L)))).hasMessageContaining("PRODUCER_FENCED");
+    assertThatThrownBy(() -> waitFor(proxied.send(List.of(1L))))
+        .hasMessageContaining("PRODUCER_FENCED");
     assertThat(waitFor(direct.send(List.of(1L)))).isZero();
     Producer reopened = waitFor(openProxiedSession());
     assertThat(reopened.getSource().getInputRevision()).isOne();
-    waitFor(startReplacement(changed.replace("producers", "max_seal_lead: 1h, producers"), "events"));
+    waitFor(
+        startReplacement(changed.replace("producers", "max_seal_lead: 1h, producers"), "events"));
     assertThat(waitFor(reopened.send(List.of(1L)))).isZero();
   }
 
   @Test
   void noGatewaySessionThatOpensDuringAReplacementKeepsTheEarlierInput() {
     deployPipeline(EVENTS, "events");
-    CompletableFuture<?> replacement = startReplacement(EVENTS.replace("timestamp", "{type: timestamp, unit: s}"), "events");
+    CompletableFuture<?> replacement =
+        startReplacement(EVENTS.replace("timestamp", "{type: timestamp, unit: s}"), "events");
     List<CompletableFuture<ConnectorProducer>> openings = new ArrayList<>();
     while (!replacement.isDone()) {
-      openings.add(client.openProducer(ProducerOptions.of("events", "http-" + openings.size()), new SessionStart.Continuation(null)));
+      openings.add(
+          client.openProducer(
+              ProducerOptions.of("events", "http-" + openings.size()),
+              new SessionStart.Continuation(null)));
       simulation.runFor(Duration.ofMillis(10));
     }
     waitFor(replacement);
@@ -234,7 +246,8 @@ class SourceReplacementTest {
   }
 
   private CompletableFuture<ConnectorProducer> openProxiedSession() {
-    return client.openProducer(ProducerOptions.of("events", "http"), new SessionStart.Continuation(null));
+    return client.openProducer(
+        ProducerOptions.of("events", "http"), new SessionStart.Continuation(null));
   }
 
   private static String createEvents(String producers) {

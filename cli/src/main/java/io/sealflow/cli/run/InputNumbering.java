@@ -9,6 +9,8 @@ import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.FileSet;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,8 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -234,7 +234,8 @@ public final class InputNumbering {
 
   private static boolean containsLinesOf(List<FileSummary> files, Input interrupted) {
     try {
-      return !interrupted.getParts().isEmpty() && InputSelector.findParts(interrupted, files) != null;
+      return !interrupted.getParts().isEmpty()
+          && InputSelector.findParts(interrupted, files) != null;
     } catch (IOException | UncheckedIOException movedSinceItWasSent) {
       // The interrupted input stays known, which can only cause a refusal.
       return false;

@@ -124,8 +124,11 @@ public final class InputSelector {
     return new InputSelection(interrupted.fingerprint(), parts);
   }
 
-  /** Returns the prefixes of {@code files} that {@code interrupted} has, or null if one is absent. */
-  static @Nullable List<Part> findParts(Input interrupted, List<FileSummary> files) throws IOException {
+  /**
+   * Returns the prefixes of {@code files} that {@code interrupted} has, or null if one is absent.
+   */
+  static @Nullable List<Part> findParts(Input interrupted, List<FileSummary> files)
+      throws IOException {
     List<FilePart> expectedParts =
         interrupted.getParts().stream().filter(part -> part.contents().size() > 0).toList();
     FilePrefixes search =

@@ -22,6 +22,7 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.HeldSources;
@@ -37,7 +38,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import io.sealflow.protocol.metadata.ClusterIdentity;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -359,7 +359,9 @@ final class LogController {
           producer != null
               && waiting.session().isProxied()
               && LogAccess.isInputChanging(producer.source(), context.getMetadata());
-      if (selector.canOpenSegment() && !awaitsReplacement && !(removalExpected && writerId == log.writerId())) {
+      if (selector.canOpenSegment()
+          && !awaitsReplacement
+          && !(removalExpected && writerId == log.writerId())) {
         SealMap floor =
             producer == null
                 ? SealMap.EMPTY

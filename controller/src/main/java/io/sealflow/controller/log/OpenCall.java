@@ -155,17 +155,10 @@ record OpenCall(
           "producer '%s' has left the producer set (%s)"
               .formatted(producer.name(), producer.state()));
     }
-    if (producer != null
-        && session.token() != null
-        && SessionTokens.isSourceOutdated(session.token(), producer.source(), metadata)) {
-      return new ControlException(ControlException.Code.CONFLICT, SessionTokens.OUTDATED_SOURCE);
-    }
-    Integer inputRevision = session.proxiedInputRevision();
-    if (producer != null
-        && inputRevision != null
-        && inputRevision != LogAccess.getInputRevision(producer.source(), metadata)) {
-      return new ControlException(
-          ControlException.Code.CONFLICT, "a replacement has changed the fields of the source");
+    String sourceChange =
+        producer == null ? null : describeSourceChange(producer.source(), metadata);
+    if (sourceChange != null) {
+      return new ControlException(ControlException.Code.CONFLICT, sourceChange);
     }
     if (log.writerId() != session.writerId() && log.writerId() != previousWriterId) {
       return new ControlException(
@@ -175,5 +168,17 @@ record OpenCall(
               : "a successor has opened the log, or " + LostSessions.REASON);
     }
     return null;
+  }
+
+  /** Returns the change of {@code source} that ends the session, or null. */
+  private @Nullable String describeSourceChange(int source, ClusterMetadata metadata) {
+    if (session.token() != null
+        && SessionTokens.isSourceOutdated(session.token(), source, metadata)) {
+      return SessionTokens.OUTDATED_SOURCE;
+    }
+    Integer inputRevision = session.proxiedInputRevision();
+    return inputRevision != null && inputRevision != LogAccess.getInputRevision(source, metadata)
+        ? "a replacement has changed the fields of the source"
+        : null;
   }
 }

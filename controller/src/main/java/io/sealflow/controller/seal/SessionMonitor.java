@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.Replication;
+import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PendingResend;
@@ -17,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import io.sealflow.protocol.log.SessionStart;
 import java.util.stream.Collectors;
 
 /**
@@ -196,8 +196,8 @@ public final class SessionMonitor {
   }
 
   /**
-   * Returns a time that is not before the last request of a gateway's client, each of which joins or
-   * appends an entry. A request of an earlier term precedes the last contact.
+   * Returns a time that is not before the last request of a gateway's client, each of which joins
+   * or appends an entry. A request of an earlier term precedes the last contact.
    */
   private long estimateLastRequestNanos(ProducerEntry member) {
     return member.sessionStartNanos <= termStartNanos

@@ -12,11 +12,11 @@ import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.batch.Batch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The text forms of the keys and answers of lookups, for commands and HTTP. */
@@ -74,7 +74,10 @@ public final class LookupText {
 
   /** Writes one line with {@code answers}, and with a {@code cursor} that follows them all. */
   public static void writeAnswers(
-      List<LookupAnswer> answers, @Nullable Cursor cursor, DecimalNotation decimals, OutputStream output)
+      List<LookupAnswer> answers,
+      @Nullable Cursor cursor,
+      DecimalNotation decimals,
+      OutputStream output)
       throws IOException {
     try (JsonGenerator generator = JSON.createGenerator(output)) {
       generator.writeStartObject();

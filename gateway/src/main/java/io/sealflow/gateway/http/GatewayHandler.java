@@ -179,9 +179,11 @@ public final class GatewayHandler implements HttpServer.Handler {
     };
   }
 
-  private static List<Route> createLookupRoutes(SealflowClient client, MemorySemaphore responseMemory) {
+  private static List<Route> createLookupRoutes(
+      SealflowClient client, MemorySemaphore responseMemory) {
     LookupEndpoints lookups =
-        new LookupEndpoints(client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES), responseMemory);
+        new LookupEndpoints(
+            client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES), responseMemory);
     return List.of(
         new Route(
             "GET",
@@ -205,11 +207,7 @@ public final class GatewayHandler implements HttpServer.Handler {
               controllerPermits,
               new EventPermits(new MemorySemaphore(HEAP_BYTES / 16, 0)));
       MemorySemaphore responseMemory = new MemorySemaphore(HEAP_BYTES / 3, SMALL_REQUEST_BYTES);
-      SinkEndpoints sinks =
-          new SinkEndpoints(
-              client,
-              responseMemory,
-              subscriptionReadPermits);
+      SinkEndpoints sinks = new SinkEndpoints(client, responseMemory, subscriptionReadPermits);
       StatusEndpoints status = new StatusEndpoints(client, analyzer);
       routes = new ArrayList<>(createLookupRoutes(client, responseMemory));
       Collections.addAll(

@@ -12,6 +12,7 @@ import io.sealflow.gateway.format.LookupText;
 import io.sealflow.model.text.ValueText;
 import io.sealflow.protocol.lookup.LookupMessages;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that look up keys in the tables of sinks. */
@@ -31,7 +31,9 @@ final class LookupEndpoints {
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** Half is the heap of a parsed key and its answer, and half that of a short record and its text. */
+  /**
+   * Half is the heap of a parsed key and its answer, and half that of a short record and its text.
+   */
   private static final long BYTES_PER_KEY = 2048;
 
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
@@ -44,7 +46,8 @@ final class LookupEndpoints {
       @Nullable Long waitMs) {}
 
   private interface AnswerWriter {
-    void writeAnswers(List<LookupAnswer> answers, DecimalNotation decimals, OutputStream output) throws IOException;
+    void writeAnswers(List<LookupAnswer> answers, DecimalNotation decimals, OutputStream output)
+        throws IOException;
   }
 
   private final SealflowClient client;
@@ -52,7 +55,8 @@ final class LookupEndpoints {
   private final MemorySemaphore responseMemory;
   private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
 
-  LookupEndpoints(SealflowClient client, MemorySemaphore keyMemory, MemorySemaphore responseMemory) {
+  LookupEndpoints(
+      SealflowClient client, MemorySemaphore keyMemory, MemorySemaphore responseMemory) {
     this.client = client;
     this.keyMemory = keyMemory;
     this.responseMemory = responseMemory;
@@ -65,7 +69,8 @@ final class LookupEndpoints {
         request,
         table,
         List.of(LookupText.parseKey(table.getKeySchema(), values)),
-        (answers, decimals, output) -> LookupText.writeAnswer(answers.getFirst(), decimals, output));
+        (answers, decimals, output) ->
+            LookupText.writeAnswer(answers.getFirst(), decimals, output));
   }
 
   void lookUpKeys(Request request, String sink) throws IOException {
@@ -96,11 +101,16 @@ final class LookupEndpoints {
   private void sendAnswers(Request request, SinkTable table, List<?> keys, AnswerWriter writer)
       throws IOException {
     DecimalNotation decimals = DecimalNotation.parse(request.getParameter("decimals"));
-    LookupMemory memory = new LookupMemory(responseMemory, Math.max(Request.CHUNK_BYTES, BYTES_PER_KEY / 2 * keys.size()));
+    LookupMemory memory =
+        new LookupMemory(
+            responseMemory, Math.max(Request.CHUNK_BYTES, BYTES_PER_KEY / 2 * keys.size()));
     byte[] text =
         memory.createText(
             output ->
-                writer.writeAnswers(awaitResult(request, table.lookUpKeys(keys, memory::reserveRecords)), decimals, output),
+                writer.writeAnswers(
+                    awaitResult(request, table.lookUpKeys(keys, memory::reserveRecords)),
+                    decimals,
+                    output),
             request::addReservation);
     request.checkCredential();
     request.sendBytes(200, "application/json", text);
@@ -159,7 +169,8 @@ final class LookupEndpoints {
     try {
       return result.join();
     } catch (CompletionException failure) {
-      if (!LookupMemory.isShortage(failure) && HttpFailure.fromException(failure).getStatus() == 503) {
+      if (!LookupMemory.isShortage(failure)
+          && HttpFailure.fromException(failure).getStatus() == 503) {
         request.setHeader("Retry-After", "1");
       }
       throw failure;

@@ -47,8 +47,11 @@ final class LookupMemory {
     maxBytes = Math.min(MAX_BYTES, pool.getCapacityBytes());
   }
 
-  /** Returns the text of {@code attempt}, and passes the memory that it occupies to {@code owner}. */
-  byte[] createText(Attempt attempt, Consumer<MemorySemaphore.Reservation> owner) throws IOException {
+  /**
+   * Returns the text of {@code attempt}, and passes the memory that it occupies to {@code owner}.
+   */
+  byte[] createText(Attempt attempt, Consumer<MemorySemaphore.Reservation> owner)
+      throws IOException {
     try {
       while (true) {
         try {
@@ -95,8 +98,11 @@ final class LookupMemory {
               .formatted(maxBytes));
     }
     long addedBytes =
-        Math.max(pool.getMinCountedBytes(), Math.clamp(2 * reservedBytes, requiredBytes, maxBytes) - reservedBytes);
-    MemorySemaphore.Reservation added = pool.hasWaitingRequests() ? null : pool.tryReserveBytes(addedBytes);
+        Math.max(
+            pool.getMinCountedBytes(),
+            Math.clamp(2 * reservedBytes, requiredBytes, maxBytes) - reservedBytes);
+    MemorySemaphore.Reservation added =
+        pool.hasWaitingRequests() ? null : pool.tryReserveBytes(addedBytes);
     if (added == null) {
       throw new ShortageException();
     }
@@ -107,7 +113,8 @@ final class LookupMemory {
   private void waitForLargerReservation() {
     reservations.forEach(reservation -> reservation.shrinkTo(0));
     reservations.clear();
-    reservedBytes = Math.max(pool.getMinCountedBytes(), Math.min(maxBytes, RETRY_FACTOR * getRequiredBytes()));
+    reservedBytes =
+        Math.max(pool.getMinCountedBytes(), Math.min(maxBytes, RETRY_FACTOR * getRequiredBytes()));
     recordBytes = 0;
     textBytes = 0;
     reservations.add(pool.reserveBytes(reservedBytes));

@@ -16,12 +16,12 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
 
 /** The endpoints of producers. */
 final class ProducerEndpoints {
@@ -238,7 +238,12 @@ final class ProducerEndpoints {
 
   private Topology fetchTopology() {
     try (var _ = controllerPermits.acquirePermit()) {
-      return client.getAdminClient().getStatus(TOPOLOGY_TIMEOUT).join().requireDeployment().topology();
+      return client
+          .getAdminClient()
+          .getStatus(TOPOLOGY_TIMEOUT)
+          .join()
+          .requireDeployment()
+          .topology();
     }
   }
 

@@ -74,7 +74,10 @@ final class ProducerSessions {
     var _ = scheduler.scheduleWithFixedDelay(this::endIdleSessions, 1, 1, TimeUnit.SECONDS);
   }
 
-  /** Ends a held session that was opened before a replacement changed the source's fields. The controllers fence it too, but only from feature level 5 on. */
+  /**
+   * Ends a held session that was opened before a replacement changed the source's fields. The
+   * controllers fence it too, but only from feature level 5 on.
+   */
   void endOutdatedSession(Request request, Source source, String name) {
     Name key = new Name(source.name(), name);
     if (!hasProducer(key)) {
@@ -225,7 +228,8 @@ final class ProducerSessions {
     for (Iterator<Session> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
       Session session = iterator.next();
       if (session.requestCount == 0
-          && System.nanoTime() - session.lastUseNanos > SessionStart.PROXIED_IDLE_TIMEOUT.toNanos()) {
+          && System.nanoTime() - session.lastUseNanos
+              > SessionStart.PROXIED_IDLE_TIMEOUT.toNanos()) {
         session.end();
         iterator.remove();
       }

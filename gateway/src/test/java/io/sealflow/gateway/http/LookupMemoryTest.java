@@ -23,7 +23,9 @@ class LookupMemoryTest {
   @Test
   void concurrentLookupsCompleteWithinThePool() throws Exception {
     List<Callable<Integer>> lookups =
-        IntStream.rangeClosed(1, 64).<Callable<Integer>>mapToObj(index -> () -> lookUpRecords(2 * index).length).toList();
+        IntStream.rangeClosed(1, 64)
+            .<Callable<Integer>>mapToObj(index -> () -> lookUpRecords(2 * index).length)
+            .toList();
     try (var executor = Executors.newFixedThreadPool(lookups.size())) {
       List<Future<Integer>> lengths = executor.invokeAll(lookups);
       for (int index = 1; index <= lengths.size(); index++) {
@@ -51,7 +53,8 @@ class LookupMemoryTest {
                 memory.reserveRecords((long) index * RECORD_BYTES);
                 output.write(new byte[RECORD_BYTES]);
                 ownBytes += 3 * RECORD_BYTES;
-                assertThat(heldBytes.addAndGet(3 * RECORD_BYTES)).isLessThan(POOL_BYTES + POOL_BYTES / 16);
+                assertThat(heldBytes.addAndGet(3 * RECORD_BYTES))
+                    .isLessThan(POOL_BYTES + POOL_BYTES / 16);
                 Thread.yield();
               }
             } finally {

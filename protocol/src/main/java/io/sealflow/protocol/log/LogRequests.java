@@ -89,7 +89,10 @@ public final class LogRequests implements MessageCatalog {
    *     requests of the session; null for any other writer
    */
   public record Session(
-      LogId log, long writerId, long segmentNumber, @Nullable SessionToken token,
+      LogId log,
+      long writerId,
+      long segmentNumber,
+      @Nullable SessionToken token,
       @SinceRevision(value = 5, isOptional = true) @Nullable Integer proxiedInputRevision) {
     public Session(LogId log, long writerId, long segmentNumber) {
       this(log, writerId, segmentNumber, null, null);
@@ -103,7 +106,8 @@ public final class LogRequests implements MessageCatalog {
   /**
    * Returns the caller's open segment, after recovering the log if necessary. Fails with CONFLICT
    * if the latest writer is neither the caller nor {@code previousWriterId}, if the producer is not
-   * a member, or if its source has another version than its token or another input revision than its session.
+   * a member, or if its source has another version than its token or another input revision than
+   * its session.
    */
   @MessageType(id = 122, senders = Principal.Role.PRODUCER)
   public record OpenLog(Session session, long previousWriterId)

@@ -93,8 +93,8 @@ public final class LogAccess {
   }
 
   /**
-   * Returns whether no gateway may open a log of {@code source}, because its input revision is about
-   * to change. A transaction that relies on false must require {@link #getFinalityKeys}.
+   * Returns whether no gateway may open a log of {@code source}, because its input revision is
+   * about to change. A transaction that relies on false must require {@link #getFinalityKeys}.
    */
   public static boolean isInputChanging(int source, ClusterMetadata metadata) {
     Replacement replacement = metadata.getReplacement();

@@ -138,7 +138,20 @@ public record ProducerRecord(
   }
 
   public ProducerRecord withProxiedWriter(boolean isWriterProxied) {
-    return new ProducerRecord(source, index, name, state, floor, endOffset, hasSessionTimeout, mayBeShortSession, 0, isProxied, isDeclared, stallCause, isWriterProxied);
+    return new ProducerRecord(
+        source,
+        index,
+        name,
+        state,
+        floor,
+        endOffset,
+        hasSessionTimeout,
+        mayBeShortSession,
+        0,
+        isProxied,
+        isDeclared,
+        stallCause,
+        isWriterProxied);
   }
 
   public boolean isEstablished() {
