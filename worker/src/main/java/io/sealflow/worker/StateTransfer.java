@@ -193,10 +193,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
           : download;
     }
     if (copyBackoffTickCount > 0) {
-      copyBackoffTickCount--;
-      if (download != null) {
-        download.cancel();
-      }
+      continueCopyBackoff(running, isBusy);
       return null;
     }
     boolean isCopyDue = lag.update(getPosition(), isBusy, getNowNanos());
@@ -208,6 +205,20 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
     }
     download.cancel();
     return null;
+  }
+
+  /** Only a replica that has no disk space to replay either may wait for a copy meanwhile. */
+  private void continueCopyBackoff(Running running, boolean isBusy) {
+    copyBackoffTickCount--;
+    CheckpointDownload download = running.download();
+    if (download != null) {
+      download.cancel();
+    }
+    if (running.replica().isOutOfSpillSpace() || (download == null && lag.isSuspended())) {
+      lag.update(getPosition(), isBusy, getNowNanos());
+    } else {
+      lag.reset();
+    }
   }
 
   CheckpointDownload startDownload(String reason) {
@@ -313,7 +324,6 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
       deleteOwnCheckpoint();
     } else if (isOptional()) {
       copyBackoffTickCount = COPY_BACKOFF_TICKS;
-      lag.reset();
     }
   }
 
