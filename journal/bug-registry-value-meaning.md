@@ -16,6 +16,8 @@ An unsigned Protobuf map key above the signed range was negative, so its path wa
 
 **Rejected.** Refusing the whole schema: most topics of Debezium have a date column that the source does not read. Writing every whole double as digits: it would change what string fields hold.
 
-**Open.** A field without a `path` is not compared with the keys inside a `Struct`, and proto2 extensions are not decoded.
+A `Struct` that no field reads is written as a plain object, so that the JSON parser rejects a key in it that has the name of an absent field.
+
+**Not changed.** Proto2 extensions are not decoded.
 
 **Tests.** `RegistryImportTest`: `avroValueKeepsItsMeaning`, `pathIntoAStructIsRejected`, `wholeNumbersOfEveryMagnitudeAreReadAsIntegers`.

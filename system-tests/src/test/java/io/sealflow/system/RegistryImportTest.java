@@ -148,7 +148,8 @@ class RegistryImportTest {
     "metadata.tier, field 'a': its path enters a google.protobuf.Struct",
     "metadata.fields.tier.code, field 'a': its path enters a google.protobuf.Value",
     "metadata.fields.tier.string_value, [gold]",
-    "other, [null]"
+    "other, [null]",
+    ", the nested value at '/metadata/tier' is not read"
   })
   void pathIntoAStructIsRejected(String path, String expected) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -158,7 +159,7 @@ class RegistryImportTest {
     output.flush();
     assertThat(
             importValue(
-                "a: {type: string, optional: true, path: %s}".formatted(path),
+                path == null ? "tier: string?" : "a: {type: string, optional: true, path: %s}".formatted(path),
                 Encoding.PROTOBUF,
                 "syntax = \"proto3\"; import \"google/protobuf/struct.proto\"; message M { google.protobuf.Struct metadata = 1; }",
                 "00" + HexFormat.of().formatHex(bytes.toByteArray())))

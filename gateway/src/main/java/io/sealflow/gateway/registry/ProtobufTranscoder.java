@@ -23,13 +23,8 @@ import java.util.regex.Pattern;
  * has its default. An enum is its name, and bytes are Base64.
  */
 final class ProtobufTranscoder implements Transcoder {
-  /** The messages that wrap an object whose keys no schema declares. */
-  private static final Set<String> DYNAMIC_TYPES =
-      Set.of(
-          "google.protobuf.Struct",
-          "google.protobuf.Value",
-          "google.protobuf.ListValue",
-          "google.protobuf.Any");
+  private static final Set<String> JSON_TYPES =
+      Set.of("google.protobuf.Struct", "google.protobuf.Value", "google.protobuf.ListValue");
 
   private static final Pattern DECIMAL_TEXT =
       Pattern.compile("[+-]?[0-9]{1,40}(\\.[0-9]{0,40})?([eE][+-]?[0-9]{1,2})?");
@@ -83,8 +78,10 @@ final class ProtobufTranscoder implements Transcoder {
         || typeName.equals("google.type.Decimal")) {
       writeValue(
           message.getDescriptorForType().findFieldByNumber(1), getField(message, 1), target, json);
+    } else if (!target.isRead() && JSON_TYPES.contains(typeName)) {
+      writeUnreadJson(message, json);
     } else {
-      if (DYNAMIC_TYPES.contains(typeName) && !message.getAllFields().isEmpty()) {
+      if ((JSON_TYPES.contains(typeName) || typeName.equals("google.protobuf.Any")) && !message.getAllFields().isEmpty()) {
         checkDeclaredMembers(message.getDescriptorForType(), target);
       }
       json.writeStartObject();
@@ -93,6 +90,16 @@ final class ProtobufTranscoder implements Transcoder {
         writeField(message, field, target.getMember(field.getName()), json);
       }
       json.writeEndObject();
+    }
+  }
+
+  /** Omits the wrappers, so that the parser finds a key that has the name of an absent field. */
+  private static void writeUnreadJson(Message message, JsonGenerator json) throws IOException {
+    FieldDescriptor field = message.getAllFields().keySet().stream().findFirst().orElse(null);
+    if (field == null || field.getName().equals("null_value")) {
+      json.writeNull();
+    } else {
+      writeField(message, field, ValueTarget.NONE, json);
     }
   }
 
