@@ -11,7 +11,7 @@ One import process read all partitions of its topic. Several must divide them wi
 
 The cluster already fences an earlier session of each partition, so events are saved once under any mix of shares. Dead letters and offsets need Kafka's fencing.
 Each committed offset names its share, and a starting import fences the shares that it finds on its partitions. `KafkaShareTest` goes from two imports to one while they run, and then to three.
-An import that has not made its first commit is not found that way. If imports of two counts start at the same moment, a dead letter may therefore be written twice.
+An import that has not made its first commit is not found that way. It is found in [Kafka's list of transactions](bug-kafka-simultaneous-shares.md).
 
 A share cannot open the producers of the others, which would fence them, so it requires that they are declared. The first version also required `session_timeout: never`.
 That was needless: an import already waives the timeout for the unopened members of its group.

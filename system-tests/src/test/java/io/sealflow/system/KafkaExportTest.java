@@ -143,6 +143,24 @@ class KafkaExportTest {
     broker.createTopic("recreated", 1);
 
     assertThat(exportRecords(broker, "recreated", 2)).hasSize(2);
+
+    broker.deleteTopic("recreated");
+    broker.createTopic("recreated", 3);
+    assertThat(exportRecords(broker, "recreated", 2)).hasSize(2);
+
+    broker.deleteTopic("recreated");
+    broker.createTopic("recreated", 1);
+    broker.sendIds("recreated", 0, 0, 1);
+    Matcher remedy;
+    try (var refused = broker.startConnector(directory, "export", "recreated", "recreated")) {
+      remedy =
+          Pattern.compile("was recreated.* key (\\S+) and the value (\\S+)")
+              .matcher(refused.waitForExit().error());
+    }
+    assertThat(remedy.find()).isTrue();
+    storeCursor("recreated", remedy.group(1), remedy.group(2));
+    sendTexts("recreated", List.of("third"));
+    assertThat(exportRecords(broker, "recreated", 2)).anyMatch(record -> record.value().contains("third"));
   }
 
   @Test

@@ -2,7 +2,10 @@ package io.sealflow.system;
 
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.io.IOException;
@@ -28,7 +31,8 @@ class KafkaShareTest {
           producers: 4
           session_timeout: 2s
         scans: {fields: {id: int64, time: timestamp}, seal: [time], producers: 1}
-      sinks: [cards, scans]
+        taps: {fields: {id: int64, time: timestamp}, seal: [time], producers: 4}
+      sinks: [cards, scans, taps]
       """;
   private static final int PARTITION_COUNT = 4;
   private static final int EVENTS_PER_ROUND = 400;
@@ -88,6 +92,33 @@ class KafkaShareTest {
         .hasSize(5 * PARTITION_COUNT)
         .doesNotHaveDuplicates()
         .allMatch(value -> value.startsWith("malformed"));
+  }
+
+  @Test
+  void fencesAnOverlappingShareBeforeItsFirstCommit() throws Exception {
+    broker.createTopic("taps", PARTITION_COUNT);
+    String group = "sealflow-" + pipeline.client.getClusterId() + "-taps-0-taps";
+    // Two imports that have started, and committed nothing.
+    try (var overlapping = broker.createTransactionalProducer(group + ":import:4#2/4");
+        var disjoint = broker.createTransactionalProducer(group + ":import:4#1/4");
+        ChildProcess importer = startImport("taps", "0/2")) {
+      broker.sendIds("taps", 2, 0, 1);
+      waitUntil(
+          "the import has written the dead letter",
+          () -> {
+            importer.checkRunning();
+            return broker.getEndOffset("taps.dead-letter", 0) > 0;
+          });
+
+      assertThatThrownBy(() -> commitDeadLetter(overlapping)).isInstanceOf(KafkaException.class);
+      commitDeadLetter(disjoint);
+    }
+  }
+
+  private static void commitDeadLetter(KafkaProducer<String, String> producer) {
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>("taps.dead-letter", "malformed"));
+    producer.commitTransaction();
   }
 
   @Test

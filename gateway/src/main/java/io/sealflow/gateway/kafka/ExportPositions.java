@@ -28,8 +28,19 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
    *
    * @param partitionCount the modulus that maps shards to partitions; null after an earlier
    *     release, or after the loss of the topic
+   * @param topicId that of the topic that holds the records before {@code cursor}; null likewise
    */
-  record Position(Cursor cursor, @Nullable Integer partitionCount) {}
+  record Position(Cursor cursor, @Nullable Integer partitionCount, @Nullable String topicId) {
+    /**
+     * Returns whether the records before the cursor went to a deleted topic. Without an id, that is
+     * assumed of an empty topic, unless an operator has written the position.
+     */
+    boolean belongsToDeletedTopic(String currentTopicId, boolean isTopicEmpty) {
+      return topicId == null
+          ? isTopicEmpty && partitionCount != null
+          : !topicId.equals(currentTopicId);
+    }
+  }
 
   /** Creates the topic, or throws if Kafka's retention would delete the latest position. */
   void prepareTopic(TopicCreator topics) throws InterruptedException, ExecutionException {
@@ -50,6 +61,14 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     return exportId + ":partition-count";
   }
 
+  String getTopicIdKey() {
+    return exportId + ":topic-id";
+  }
+
+  ProducerRecord<byte[], byte[]> createTopicIdRecord(String topicId) {
+    return createRecord(getTopicIdKey(), topicId);
+  }
+
   ProducerRecord<byte[], byte[]> createCursorRecord(Cursor cursor) {
     return createRecord(exportId, cursor.toString());
   }
@@ -66,7 +85,7 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     String count = values.get(getPartitionCountKey());
     return cursor == null
         ? null
-        : new Position(Cursor.parse(cursor), count == null ? null : parsePartitionCount(count));
+        : new Position(Cursor.parse(cursor), count == null ? null : parsePartitionCount(count), values.get(getTopicIdKey()));
   }
 
   /** Returns whether {@code cursor} is among the positions that Kafka has not yet compacted. */

@@ -1,5 +1,11 @@
 package io.sealflow.gateway.kafka;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
@@ -11,6 +17,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 /**
  * Keeps earlier imports from committing the offsets and dead letters of this import's partitions.
  * Each share has its own transactional id, and an offset's label names the share that committed it.
+ * An import that has not yet committed is found by its id in Kafka's list of transactions.
  */
 final class ImportFence {
   private final KafkaClients kafka;
@@ -36,8 +43,60 @@ final class ImportFence {
           fenceShare(groupId, owner).close(KafkaClients.CLOSE_TIMEOUT);
         }
       }
+      var writer = fenceShare(groupId, options.share());
+      try {
+        fenceListedShares(admin, groupId);
+      } catch (InterruptedException | ExecutionException | RuntimeException failure) {
+        writer.close(KafkaClients.CLOSE_TIMEOUT);
+        throw failure;
+      }
+      return writer;
     }
-    return fenceShare(groupId, options.share());
+  }
+
+  /**
+   * Runs after this import has registered its own id, and before it reads the offsets. So of two
+   * imports that start at once, at least one finds the other.
+   */
+  private void fenceListedShares(Admin admin, String groupId)
+      throws InterruptedException, ExecutionException {
+    Pattern format =
+        Pattern.compile(
+            Pattern.quote(KafkaClients.formatTransactionalId(groupId, formatQualifier(PartitionShare.ALL)))
+                + "(?:#(\\d+/\\d+))?");
+    List<String> ids = new ArrayList<>();
+    for (TransactionListing listing : listTransactions(admin)) {
+      Matcher id = format.matcher(listing.transactionalId());
+      if (id.matches()) {
+        PartitionShare share =
+            id.group(1) == null ? PartitionShare.ALL : PartitionShare.parse(id.group(1));
+        // A share that was fenced before the registration may have started again since.
+        if (!share.equals(options.share()) && share.overlaps(options.share())) {
+          ids.add(listing.transactionalId());
+          fencedShares.add(share);
+        }
+      }
+    }
+    if (!ids.isEmpty()) {
+      admin.fenceProducers(ids).all().get();
+    }
+  }
+
+  /** Returns none for brokers before Kafka 3.0. */
+  private static Collection<TransactionListing> listTransactions(Admin admin)
+      throws InterruptedException, ExecutionException {
+    try {
+      return admin.listTransactions().all().get();
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof UnsupportedVersionException) {
+        return List.of();
+      }
+      throw exception;
+    }
+  }
+
+  private String formatQualifier(PartitionShare share) {
+    return "import:" + options.topic().length() + share.formatSuffix();
   }
 
   /** A former coordinator may have answered {@link #createWriter}, unlike {@code confirmed}. */
@@ -55,7 +114,6 @@ final class ImportFence {
   private KafkaProducer<byte[], byte[]> fenceShare(String groupId, PartitionShare share)
       throws InterruptedException, ExecutionException {
     fencedShares.add(share);
-    String qualifier = "import:" + options.topic().length() + share.formatSuffix();
-    return kafka.createProducer(groupId, qualifier, options.deadLetterTopic());
+    return kafka.createProducer(groupId, formatQualifier(share), options.deadLetterTopic());
   }
 }

@@ -68,11 +68,15 @@ public record KafkaClients(Map<String, String> properties) {
       throws InterruptedException, ExecutionException {
     createProducer(legacyId, topic).close(CLOSE_TIMEOUT);
     try {
-      return createProducer(legacyId + ":" + qualifier, topic);
+      return createProducer(formatTransactionalId(legacyId, qualifier), topic);
     } catch (TransactionalIdAuthorizationException _) {
       // An ACL names exactly the id of an earlier release.
       return createProducer(legacyId, topic);
     }
+  }
+
+  static String formatTransactionalId(String legacyId, String qualifier) {
+    return legacyId + ":" + qualifier;
   }
 
   /**
@@ -175,6 +179,16 @@ public record KafkaClients(Map<String, String> properties) {
         Thread.sleep(Duration.ofMillis(100));
       }
     }
+  }
+
+  /** Returns the id that distinguishes {@code topic} from a deleted topic of the same name. */
+  static String getTopicId(Admin admin, String topic) throws InterruptedException, ExecutionException {
+    return queryTopic(() -> admin.describeTopics(List.of(topic)).allTopicNames())
+        .values()
+        .iterator()
+        .next()
+        .topicId()
+        .toString();
   }
 
   String getClusterId() throws InterruptedException, ExecutionException {

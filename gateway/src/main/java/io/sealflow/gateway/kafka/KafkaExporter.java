@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import org.apache.kafka.clients.admin.Admin;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
@@ -62,8 +63,8 @@ public final class KafkaExporter {
     while (true) {
       // A new producer aborts the failed transaction of its predecessor.
       var producer = kafka.createProducer(positions.exportId(), "export:" + topic.length(), topic);
-      try {
-        resumeExport(producer, router, encoder);
+      try (Admin admin = kafka.createAdmin()) {
+        resumeExport(producer, router, encoder, new ExportTopic(admin, topic));
         return;
       } catch (KafkaException exception) {
         Throwable cause = KafkaClients.getRootCause(exception);
@@ -79,14 +80,21 @@ public final class KafkaExporter {
   }
 
   private void resumeExport(
-      KafkaProducer<byte[], byte[]> producer, ExportRouter router, ExportEncoder encoder)
+      KafkaProducer<byte[], byte[]> producer, ExportRouter router, ExportEncoder encoder, ExportTopic target)
       throws IOException, InterruptedException, ExecutionException {
     var subscription =
         new ExportSubscription(client.getAdminClient(), sink, topic, kafka.getClusterId());
     ExportPositions.Position start = positions.readLatest(producer);
-    Integer storedCount = start == null ? null : start.partitionCount();
     int partitionCount = producer.partitionsFor(topic).size();
-    if (kafka.sumEndOffsets(topic, partitionCount) > 0) {
+    boolean isEmpty = kafka.sumEndOffsets(topic, partitionCount) == 0;
+    if (start != null && start.belongsToDeletedTopic(target.getId(), isEmpty)) {
+      if (!isEmpty) {
+        throw createRecreatedTopicError(target.getId());
+      }
+      start = null;
+    }
+    Integer storedCount = start == null ? null : start.partitionCount();
+    if (!isEmpty) {
       if (start == null) {
         subscription.findCommittedCursor().ifPresent(this::throwMissingCursor);
       } else if (storedCount != null) {
@@ -111,13 +119,14 @@ public final class KafkaExporter {
       // In this order, an exported record implies a commit, and a commit implies a stored position.
       producer.beginTransaction();
       var unused = producer.send(positions.createPartitionCountRecord(partitionCount));
+      unused = producer.send(positions.createTopicIdRecord(target.getId()));
       commitTransaction(producer, consumer.getCursor());
       consumer.commit(consumer.getCursor()).get();
-      exportRecords(producer, router, encoder, consumer, partitionCount);
+      exportRecords(producer, router, encoder, consumer, target, partitionCount);
     }
   }
 
-  /** An empty topic without a cursor starts anew, also if a deleted one had the same name. */
+  /** An empty topic without a cursor of its own starts anew, also if a deleted one had the same name. */
   private void discardEarlierCommit(String subscription)
       throws InterruptedException, ExecutionException {
     if (client.getAdminClient().findCommittedCursor(sink, subscription).get().isEmpty()) {
@@ -136,6 +145,14 @@ public final class KafkaExporter {
     return new IllegalArgumentException(
         "the topic '%s' would be incomplete: %s. To export the remaining records, pass --accept-missed-records once"
             .formatted(topic, consumer.getMissedRecords()));
+  }
+
+  private IllegalStateException createRecreatedTopicError(String topicId) {
+    return new IllegalStateException(
+        ("the topic '%s' was recreated and is not empty, so it may lack exported records. To export"
+                + " the sink anew, delete the topic. To continue at the cursor, write a record with"
+                + " the key %s and the value %s to '%s'")
+            .formatted(topic, positions.getTopicIdKey(), topicId, positions.topic()));
   }
 
   private void throwMissingCursor(Cursor committed) {
@@ -158,6 +175,7 @@ public final class KafkaExporter {
       ExportRouter router,
       ExportEncoder encoder,
       SinkConsumer consumer,
+      ExportTopic target,
       int partitionCount)
       throws IOException, InterruptedException, ExecutionException {
     CompletableFuture<Void> retentionUpdate = CompletableFuture.allOf();
@@ -190,6 +208,7 @@ public final class KafkaExporter {
         }
         Cursor cursor = batch == null ? consumer.getCursor() : sentCursor;
         commitTransaction(producer, cursor);
+        target.checkUnchanged();
         if (retentionUpdate.isDone()) {
           awaitRetentionUpdate(retentionUpdate);
           retentionUpdate = consumer.commit(cursor);

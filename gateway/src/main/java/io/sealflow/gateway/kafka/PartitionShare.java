@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import java.math.BigInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,6 +26,12 @@ public record PartitionShare(int index, int count) {
 
   boolean includesPartition(int partition) {
     return partition % count == index;
+  }
+
+  /** Returns whether both include some partition of a large enough topic. */
+  boolean overlaps(PartitionShare other) {
+    int divisor = BigInteger.valueOf(count).gcd(BigInteger.valueOf(other.count)).intValue();
+    return index % divisor == other.index % divisor;
   }
 
   /** Returns what transactional ids and offset labels end with, which is empty for {@link #ALL}. */
