@@ -160,7 +160,8 @@ class KafkaExportTest {
     assertThat(remedy.find()).isTrue();
     storeCursor("recreated", remedy.group(1), remedy.group(2));
     sendTexts("recreated", List.of("third"));
-    assertThat(exportRecords(broker, "recreated", 2)).anyMatch(record -> record.value().contains("third"));
+    assertThat(exportRecords(broker, "recreated", 2))
+        .anyMatch(record -> record.value().contains("third"));
   }
 
   @Test

@@ -159,7 +159,9 @@ class RegistryImportTest {
     output.flush();
     assertThat(
             importValue(
-                path == null ? "tier: string?" : "a: {type: string, optional: true, path: %s}".formatted(path),
+                path == null
+                    ? "tier: string?"
+                    : "a: {type: string, optional: true, path: %s}".formatted(path),
                 Encoding.PROTOBUF,
                 "syntax = \"proto3\"; import \"google/protobuf/struct.proto\"; message M { google.protobuf.Struct metadata = 1; }",
                 "00" + HexFormat.of().formatHex(bytes.toByteArray())))

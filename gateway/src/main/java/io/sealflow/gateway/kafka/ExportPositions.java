@@ -85,7 +85,10 @@ record ExportPositions(KafkaClients kafka, String topic, String exportId) {
     String count = values.get(getPartitionCountKey());
     return cursor == null
         ? null
-        : new Position(Cursor.parse(cursor), count == null ? null : parsePartitionCount(count), values.get(getTopicIdKey()));
+        : new Position(
+            Cursor.parse(cursor),
+            count == null ? null : parsePartitionCount(count),
+            values.get(getTopicIdKey()));
   }
 
   /** Returns whether {@code cursor} is among the positions that Kafka has not yet compacted. */

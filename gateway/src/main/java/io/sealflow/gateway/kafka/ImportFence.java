@@ -1,18 +1,18 @@
 package io.sealflow.gateway.kafka;
 
-import java.util.List;
 import java.util.ArrayList;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Keeps earlier imports from committing the offsets and dead letters of this import's partitions.
@@ -62,7 +62,9 @@ final class ImportFence {
       throws InterruptedException, ExecutionException {
     Pattern format =
         Pattern.compile(
-            Pattern.quote(KafkaClients.formatTransactionalId(groupId, formatQualifier(PartitionShare.ALL)))
+            Pattern.quote(
+                    KafkaClients.formatTransactionalId(
+                        groupId, formatQualifier(PartitionShare.ALL)))
                 + "(?:#(\\d+/\\d+))?");
     List<String> ids = new ArrayList<>();
     for (TransactionListing listing : listTransactions(admin)) {

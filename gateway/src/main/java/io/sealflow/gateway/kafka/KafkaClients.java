@@ -182,7 +182,8 @@ public record KafkaClients(Map<String, String> properties) {
   }
 
   /** Returns the id that distinguishes {@code topic} from a deleted topic of the same name. */
-  static String getTopicId(Admin admin, String topic) throws InterruptedException, ExecutionException {
+  static String getTopicId(Admin admin, String topic)
+      throws InterruptedException, ExecutionException {
     return queryTopic(() -> admin.describeTopics(List.of(topic)).allTopicNames())
         .values()
         .iterator()

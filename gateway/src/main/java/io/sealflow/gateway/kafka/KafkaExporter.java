@@ -1,6 +1,5 @@
 package io.sealflow.gateway.kafka;
 
-import org.apache.kafka.clients.admin.Admin;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
@@ -80,7 +80,10 @@ public final class KafkaExporter {
   }
 
   private void resumeExport(
-      KafkaProducer<byte[], byte[]> producer, ExportRouter router, ExportEncoder encoder, ExportTopic target)
+      KafkaProducer<byte[], byte[]> producer,
+      ExportRouter router,
+      ExportEncoder encoder,
+      ExportTopic target)
       throws IOException, InterruptedException, ExecutionException {
     var subscription =
         new ExportSubscription(client.getAdminClient(), sink, topic, kafka.getClusterId());
@@ -126,7 +129,10 @@ public final class KafkaExporter {
     }
   }
 
-  /** An empty topic without a cursor of its own starts anew, also if a deleted one had the same name. */
+  /**
+   * An empty topic without a cursor of its own starts anew, also if a deleted one had the same
+   * name.
+   */
   private void discardEarlierCommit(String subscription)
       throws InterruptedException, ExecutionException {
     if (client.getAdminClient().findCommittedCursor(sink, subscription).get().isEmpty()) {

@@ -81,9 +81,7 @@ final class ProtobufTranscoder implements Transcoder {
     } else if (!target.isRead() && JSON_TYPES.contains(typeName)) {
       writeUnreadJson(message, json);
     } else {
-      if ((JSON_TYPES.contains(typeName) || typeName.equals("google.protobuf.Any")) && !message.getAllFields().isEmpty()) {
-        checkDeclaredMembers(message.getDescriptorForType(), target);
-      }
+      checkDeclaredMembers(message, target);
       json.writeStartObject();
       for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
         json.writeFieldName(field.getName());
@@ -103,9 +101,15 @@ final class ProtobufTranscoder implements Transcoder {
     }
   }
 
-  /** Throws if {@code target} expects the contents of {@code type} as the members of an object. */
-  private static void checkDeclaredMembers(Descriptor type, ValueTarget target)
+  /** Throws if {@code target} expects the contents of a Struct or an Any as its members. */
+  private static void checkDeclaredMembers(Message message, ValueTarget target)
       throws UnsupportedValueException {
+    Descriptor type = message.getDescriptorForType();
+    boolean isWrapper =
+        JSON_TYPES.contains(type.getFullName()) || type.getFullName().equals("google.protobuf.Any");
+    if (!isWrapper || message.getAllFields().isEmpty()) {
+      return;
+    }
     List<String> names = type.getFields().stream().map(FieldDescriptor::getName).toList();
     String field = target.findFieldOutside(names);
     if (field != null) {
