@@ -142,6 +142,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Map and list slots, and long join sides](collection-slots.md)
 - [Input that waits at a worker](input-buffer.md)
 - [The spill paths beside the store](spill-paths.md)
+- [Accounting for all writers of a disk](disk-claims.md)
+- [What one call of an engine may add to the heap](state-growth.md)
 
 ## Custom components
 
@@ -156,6 +158,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Rolling upgrades](rolling-upgrades.md)
 - [Data that lacks a fact](undecidable-data.md)
 - [Restore points without a pause](archive.md)
+- [The first step between two real feature levels](feature-level-5.md)
 
 ## Measurements
 
@@ -186,36 +189,48 @@ the code of their time; the [manual](../README.md) describes the present.
 
 ## Bugs
 
-The [known issues](../docs/limits.md#known-issues) are those that are open. A *case* in an entry names the reproduction with which the bug was reported. Only those of open bugs are kept, in `system-tests/known-bugs`.
+The [known issues](../README.md#known-issues) are those that are open. A *case* in an entry names the reproduction with which the bug was reported. Only those of open bugs are kept, in `system-tests/known-bugs`.
 
 ### Kafka
 
+- [An Avro alias was ignored](bug-avro-alias.md)
+- [A new export schema changed the values of earlier records](bug-export-schema-history.md)
+- [An idle Kafka import did not notice a restore](bug-idle-import-misses-restore.md)
 - [The restarted import of a deleted topic joined its removed producers again](bug-import-rejoins-after-removal.md)
 - [A declared partition expired before its import started](bug-kafka-declared-partition.md)
 - [An import skipped a deleted record that lacked its dead letter](bug-kafka-deleted-dead-letter.md)
 - [Two imports read a recreated topic whose predecessor was empty](bug-kafka-empty-topic-recreated.md)
 - [An export without its cursor repeated records](bug-kafka-export-lost-cursor.md)
 - [A restarted export moved shards to other partitions](bug-kafka-export-partitions.md)
+- [An export to a recreated topic omitted the earlier records](bug-kafka-export-recreated-topic.md)
 - [Exports to two Kafka clusters shared a subscription](bug-kafka-export-subscription.md)
 - [An oversized record stopped an export without `DescribeConfigs`](bug-kafka-export-unknown-limit.md)
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
+- [Imports with different share counts that started at once wrote dead letters twice](bug-kafka-simultaneous-shares.md)
 - [Restarted Kafka connectors read stale positions](bug-kafka-stale-positions.md)
 - [Two Kafka connectors shared a transactional id](bug-kafka-transactional-id.md)
+- [A recreated topic was reported as a timeout](bug-recreated-topic-times-out.md)
 - [A refused Kafka import left members without a timeout](bug-refused-import-members.md)
+- [One schema stopped an import at every start](bug-registry-schema-stops-import.md)
+- [Avro and Protobuf values became null or other values](bug-registry-value-meaning.md)
+- [A connector waited for the registry without a deadline, or inside a transaction](bug-registry-wait.md)
 
 ### The `produce` and `consume` commands
 
+- [Arguments that meant something other than what was typed](bug-arguments-change-meaning.md)
 - [`consume --with-cursors --subscription` deleted unread records](bug-consume-commits-unread-records.md)
 - [A continued file did not seal behind its first lines](bug-continuation-omits-seal.md)
 - [The advised `--first-sequence` sent skipped files again](bug-continuation-resends-files.md)
 - [A quoted line break in a CSV header gave null amounts or an extra record](bug-csv-header-line-break.md)
 - [A saved CSV body was refused after a similarly named field was added](bug-csv-retry-header.md)
 - [A CSV row with an unquoted comma was saved with a wrong amount](bug-csv-surplus-cell.md)
+- [A finished input kept `produce` from sending a rotated log](bug-finished-input-blocks-rotation.md)
 - [A command that skipped all its files forgot them](bug-forgotten-skipped-files.md)
 - [A batch without its last optional columns stopped an ingest node](bug-missing-optional-columns.md)
+- [A column or key close to a `path` was saved as null](bug-near-path-is-null.md)
 - [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
 - [`produce` stored the fingerprint of other contents than it sent](bug-produce-changed-file.md)
 - [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
@@ -246,17 +261,25 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Clients accepted a revoked `node.pem`](bug-revoked-node-credential.md)
 - [An upload took effect after its credential was revoked](bug-revoked-upload.md)
 - [After a rotation, HTTP clients still trusted the retired authority](bug-rotated-trust-file.md)
+- [Two consumer credentials were one principal](bug-shared-default-consumer.md)
+- [A node served credentials before it knew the revocations](bug-unknown-revocations.md)
 
 ### Poison records and custom components
 
 - [An exception of a custom codec ended the workers](bug-codec-exception.md)
 - [A corrected jar could not take over a fold](bug-corrected-jar-fold.md)
 - [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
+- [The deployment of a corrected jar waited for held events](bug-correction-awaits-held-events.md)
+- [Three more ways for one record or jar to end all workers](bug-custom-code-ends-workers.md)
+- [Ordinary Java passed `verify`, and differed between threads or processes](bug-differences-between-processes.md)
+- [Diverged replicas block every replacement](bug-diverged-shard-blocks-replacement.md)
 - [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [A poison record that never succeeded counts as processed](bug-false-processed-record.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
 - [A poison record stopped the components fused into its stage](bug-fused-component-stops.md)
 - [A stored HashMap iterates in another order after an undo](bug-hash-map-order-after-undo.md)
+- [Jackson ignored `@JsonIgnore` if the jars held only its annotations](bug-mixed-libraries.md)
+- [A backtracking match through a predicate or a method reference ended all workers](bug-regex-predicate.md)
 - [An outage of an input left a waiting poison record without a remedy](bug-replay-timeout-merges-frontiers.md)
 - [Restored state was several times larger than the original](bug-restored-strings.md)
 - [A delivered record could be skipped after a replica was replaced](bug-skip-after-replica-replacement.md)
@@ -269,8 +292,10 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Replicas began a skip at different equal records](bug-skip-point.md)
 - [A skip took a delivered equal record of the same step](bug-skip-within-step.md)
 - [A delivered record could be skipped while neither voter could report](bug-skip-without-voters.md)
+- [A resharding, a switch of rules and a backtest forgot skips](bug-skips-across-changes.md)
 - [A stack overflow in a callback made replicas diverge](bug-stack-overflow.md)
 - [A callback that could not be aborted needed a second skip](bug-unabortable-second-skip.md)
+- [An added service provider, or reordered parameters, changed the results of waiting records](bug-unnoticed-code-changes.md)
 - [A restore changed a string that was cut within an emoji](bug-unpaired-surrogate-in-state.md)
 - [A corrected jar that did not reproduce delivered output was not replaceable](bug-unreproduced-output.md)
 - [The automatic upgrade took a corrected jar away from its shard](bug-upgrade-reverts-corrected-jar.md)
@@ -279,24 +304,36 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 
 ### Backups, upgrades and damaged files
 
+- [A power loss erased the dependency of an ordered output](bug-applied-cuts-power-loss.md)
+- [Backtests: the first window, copied objects and future events](bug-backtest-ranges.md)
 - [A corrupt spill file spread through a handover](bug-corrupt-final-checkpoint.md)
 - [One corrupt spill file stopped a replaced shard for good](bug-corrupt-inherited-spill-file.md)
 - [One bad byte in `lock` broke `cluster start` and `stop`](bug-corrupt-lock-file.md)
 - [A replica with corrupt output still counted as healthy](bug-corrupt-output-counts-as-held.md)
+- [A worker kept a run that it had found corrupt](bug-corrupt-run-kept.md)
 - [A checkpoint vouched for a corrupt spill file](bug-corrupt-spill-file-copied.md)
 - [A damaged `identity` file stopped its node](bug-damaged-identity.md)
+- [A disk from before the retained timelines was accepted unchecked](bug-deleted-timelines.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
+- [A window closed before a joiner could resend](bug-joiners-after-restore.md)
 - [`produce` saved files again under another locale](bug-locale-fingerprint.md)
+- [Lookups and consumers judged cursors differently](bug-lookup-cursors-after-restore.md)
+- [After an upgrade, the retry of a saved event got `INVALID_EVENT`](bug-malformed-retry-of-saved-event.md)
 - [The check for omitted rows looked at the plan](bug-omitted-rows.md)
 - [An upgraded deployment kept the wrong results of its release](bug-outdated-rules.md)
 - [Producers after a restore](bug-producers-after-restore.md)
 - [A cursor of 0.1.0 can skip records after a restore](bug-released-cursor-after-restore.md)
 - [A valid cursor of 0.1.0 was refused](bug-released-cursor-refused.md)
+- [How the archive waited for ever](bug-restore-points-stop.md)
 - [A restored copy took over the original's nodes](bug-restored-copy.md)
 - [A refused S3 create made later requests fail](bug-s3-refused-create.md)
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)
+- [After an upgrade from 0.3.0, shards stopped on the seal steps of a Raft snapshot](bug-snapshot-steps.md)
+- [Backups were confirmed into an unmounted directory](bug-unmounted-archive.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
+- [A rolling upgrade from 0.4.0 changed the default time zone of a deployed jar](bug-upgrade-changes-process-defaults.md)
 - [The automatic upgrade ignored corrections that change no wait and no order](bug-upgrade-compares-only-timing.md)
+- [An upgrade from 0.3.0 replaced a component's Guava](bug-upgrade-replaces-libraries.md)
 - [After an upgrade, the first producer that returned made the others expire](bug-upgraded-silent-majority.md)
 
 ### Status and alarms
@@ -310,6 +347,7 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
+- [One process held two replicas, and the status was healthy](bug-shared-process.md)
 - [A disk alarm outlived the full disk](bug-stale-disk-alarm.md)
 - [The status page showed old values as current](bug-stale-status-page.md)
 - [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
@@ -317,7 +355,9 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 ### Replacements and reshardings
 
 - [An added `avg` used a kept sum](bug-added-average.md)
+- [The table of an added sink claimed the time before it](bug-added-table-claims-earlier-time.md)
 - [A barrier right after a restart missed acknowledged events](bug-barrier-misses-log-tail.md)
+- [A built table returned superseded records](bug-built-table-superseded-record.md)
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
 - [A failed callback kept its change of a stored object](bug-changed-object.md)
 - [Another time zone in a seal was not refused](bug-changed-seal-zone.md)
@@ -348,6 +388,7 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Removing an unfiltered aggregate crashed `deploy`](bug-relevance-filter-of-versions.md)
 - [A removed `avg` placed false holds for waiting records](bug-removed-average.md)
 - [A removed filter ran before its guard](bug-removed-filter-guard.md)
+- [A replacement that removed a held source discarded its acknowledged events](bug-removed-held-source.md)
 - [A threshold that lost its order could not be planned, or was not monotone](bug-removed-order.md)
 - [A removed source acknowledged events](bug-removed-source.md)
 - [A renamed or split `map` dropped the constants of waiting records](bug-renamed-map.md)
@@ -357,6 +398,7 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [A simplified filter dropped a waiting record](bug-simplified-filter.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
+- [A table ignored records after its time field changed](bug-table-time-field-change.md)
 - [Replacements were refused for good after 7 MiB of topologies](bug-topologies-fill-up.md)
 - [An unchanged threshold was refused](bug-unchanged-threshold-refused.md)
 - [A moved map or an overflowing filter ran before its guard](bug-unguarded-values.md)
@@ -372,7 +414,9 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
+- [A gateway's restart expired its producers 60 s early](bug-gateway-restart-expiry.md)
 - [The gateway let live producers expire](bug-gateway-session-timeout.md)
+- [Concurrent lookups of large records ended every gateway](bug-lookup-memory.md)
 - [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
 - [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
@@ -382,40 +426,51 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
 - [Names that send one HTTP request hold every window open](bug-single-http-requests.md)
 - [A gateway parsed a body with an outdated source](bug-stale-gateway-schema.md)
+- [A gateway's open session dropped a field that a replacement had added](bug-stale-gateway-session.md)
 - [Stalled HTTP clients held permits and locks for good](bug-stalled-http-clients.md)
 - [A repeated file gets `OUTCOME_UNKNOWN` after any replacement by `b34eadf1`](bug-unchanged-source-repeat-unknown.md)
 - [A retry that was not compared counted as saved](bug-uncompared-retries.md)
 - [Events at a full journal took all write permits of a gateway](bug-waiting-events-take-permits.md)
+- [Waiting reads kept a producer from opening](bug-waiting-reads-hold-permits.md)
 
 ### Consumers and clients
 
 - [Calls of a closed or revoked client did not end](bug-calls-of-ended-client.md)
-- [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
 - [`hasCaughtUp` missed a record that one replica had delivered](bug-caught-up-before-commit.md)
+- [`hasCaughtUp` was true too early, or never](bug-caught-up.md)
+- [Backpressure exhausted the heap of a client with many producers](bug-client-buffer-memory.md)
 - [Clients got too much metadata, and no addresses](bug-client-metadata.md)
 - [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
 - [A consumer that outlives a restore](bug-consumers-across-restore.md)
 - [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)
 - [One large record failed its whole batch](bug-large-record-fails-batch.md)
+- [The archive lacked the Python package](bug-package-python.md)
+- [The Python package sent requests beyond the gateway's limits](bug-python-request-limits.md)
+- [A consumer that continued from a Python table's cursor skipped records](bug-python-table-cursor.md)
 - [Step markers expire the cursor of a quiet sink](bug-quiet-cursor-expires.md)
 - [The report omitted the wait for the seal of a reader](bug-reader-wait.md)
 - [A refused cursor created a subscription](bug-refused-cursor-subscription.md)
 - [`consume` asked the wrong replicas for the end of its input](bug-saved-input-quorum.md)
 - [A slow consumer skipped shards that it had not read yet](bug-slow-consumer-skips-shards.md)
 - [A commit did not name the state that it replaced](bug-subscription-commits.md)
+- [A table depended on how the seals fell into steps](bug-table-depends-on-steps.md)
+- [Table replicas that lagged together confirmed each other](bug-table-replicas-confirm-each-other.md)
 - [Seal keys and batch rows of the wrong type were accepted](bug-unchecked-value-types.md)
 
 ### Analysis and expressions
 
 - [With `order_by`, an `anti` or `left` join missed later matches](bug-anti-join-by-prefix.md)
 - [`--baseline` accepted an order key that had lost its fields](bug-baseline-lost-key.md)
+- [`CAST` ignored a decimal's precision](bug-cast-ignores-precision.md)
 - [The manual did not say that `CAST` truncates](bug-cast-truncation.md)
 - [The default order took a window instead of the event time](bug-default-order.md)
+- [Fixed durations over local days escaped `UNEVEN_WINDOW`](bug-durations-over-local-days.md)
 - [Rows with one timestamp were released as one slice](bug-equal-timestamps.md)
 - [The analysis took exponential time on windows that do not nest](bug-exponential-analysis.md)
 - [A failed `select` suppressed the hold of its group](bug-failed-select.md)
 - [A `float64` sum overflowed to infinity without an error](bug-float-sum-overflow.md)
 - [A function of a large sum stopped all replicas of a shard](bug-function-of-large-sum.md)
+- [A latest join of mixed precisions depended on other keys](bug-latest-join-mixed-precisions.md)
 - [A latest join matched the greatest value of a day](bug-latest-join-within-window.md)
 - [A latest join with reference data matched the greatest value](bug-latest-join-without-order.md)
 - [A seal in the middle of a local day refused events of that day](bug-local-window-seal.md)
@@ -423,40 +478,56 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Monotone thresholds got a sequencer](bug-monotone-forms.md)
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
 - [The default order ignored a window that overlaps the gate's](bug-overlapping-windows.md)
+- [`analyze` took quadratic time](bug-quadratic-stage-grouping.md)
+- [Three faults of RE2/J reached users](bug-regexp-library-faults.md)
 - [A new time offset made an inner interval join match expired rows](bug-shifted-join-time.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)
 - [The planner crashed on a stream without fields](bug-stream-without-fields.md)
 - [Records within one millisecond are ordered by value](bug-sub-millisecond-order.md)
+- [A record at the greatest time found no state under a `ttl`](bug-ttl-at-greatest-time.md)
 - [The report understated the waits of sliding windows and shifted local days](bug-understated-waits.md)
 
 ### Memory and disk space
 
 - [Sorting a backfill by window does not bound its memory](bug-backfill-in-unordered-stages.md)
+- [After a backlog, no checkpoint fitted beside the journal](bug-backlog-leaves-no-space-for-checkpoint.md)
 - [A burst without spill space exhausted the heap](bug-burst-without-spill-space.md)
 - [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
+- [Idle connections exhausted the heaps](bug-connection-buffers.md)
 - [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
 - [Deleted files filled the disk, and a step then filled the heap](bug-deleted-files-fill-disk.md)
+- [A few large custom objects among many small ones ended all workers](bug-few-large-objects.md)
 - [One call exceeds the limit of window state](bug-folded-lanes-overshoot.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
 - [Full journals with many producers never regained credit](bug-full-journal-many-producers.md)
 - [Output placed `none` waits for seals once open windows fill their memory](bug-full-windows-delay-output.md)
 - [The errors of an open window could not spill](bug-held-errors.md)
+- [Seals of idle producers filled the disks and the heaps](bug-idle-seals-fill-disk-and-heap.md)
 - [A complete sweep of a table could end before its last slot](bug-incomplete-sweep.md)
 - [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
 - [A checkpoint copied a large partition four times](bug-large-partition-checkpoint.md)
 - [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)
+- [Short rows for keys with large stored state ended all workers](bug-large-stored-keys.md)
+- [Producers that ran ahead took the space that the others needed to seal](bug-leading-producers-fill-disk.md)
 - [A merge of many spill files exhausted the heap](bug-merge-of-many-runs.md)
 - [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
+- [A paused replica never installed its checkpoint](bug-paused-replica-never-commits.md)
+- [A recovery filled a disk, and the server could not start again](bug-recovery-copies-into-full-disk.md)
 - [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
 - [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
+- [A replacement on short disks put all workers into a crash loop](bug-restore-on-full-disk.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
+- [A hot key of a sliding count(distinct) ended all workers at its close](bug-sliding-distinct-hot-key.md)
+- [2,000 events of a sliding count(distinct) with a float sum ended all workers](bug-sliding-distinct-windows.md)
+- [A backlog of many shards drained slowly on a busy machine](bug-slow-backlog-of-many-shards.md)
 - [A shard with 44 partitions waited for more heap](bug-small-window-at-full-journal.md)
 - [After sparse events, each step scanned all open state](bug-sparse-times.md)
 - [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
 - [A shard stayed stopped after a temporarily full disk](bug-stop-after-full-disk.md)
 - [The timer queue grew with the input](bug-timer-queue-memory.md)
+- [Timers that were due in one step loaded all their partitions](bug-timers-of-stored-objects.md)
 - [A key with the event time exhausted all workers' heaps](bug-timestamp-key.md)
 - [One step or chunk of an ARRIVAL stage had unbounded output](bug-unbounded-arrival-output.md)
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
@@ -468,6 +539,7 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 ### Seals and producer sets
 
 - [A producer that never connected held every window open](bug-absent-producer-never-expires.md)
+- [Assigned times lost the order of sending](bug-assigned-times-lose-order.md)
 - [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
 - [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
 - [An expired producer blocks the key seals of the others](bug-expired-producer-key-seals.md)
@@ -477,6 +549,8 @@ The [known issues](../docs/limits.md#known-issues) are those that are open. A *c
 - [Lagging key seals end all workers](bug-lagging-key-seals.md)
 - [Recoveries of logs with many unclosed seals unseated every leader](bug-large-marks-unseat-leaders.md)
 - [The last automatic seal was lost](bug-last-automatic-seal.md)
+- [The leader's wrong clock closed a source](bug-leader-clock-closes-source.md)
+- [A few outliers still made their successors late](bug-outliers-at-start-and-before-pause.md)
 - [A sealed range of leading key values omitted its last value](bug-prefix-range-omits-last-key.md)
 - [A refused row advanced the automatic seal](bug-refused-row-advances-seal.md)
 - [Ended short sessions never expired under a new leader](bug-short-sessions-new-leader.md)
