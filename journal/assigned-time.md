@@ -18,6 +18,15 @@ A null placeholder in the field's column was the alternative; every reader of a 
 
 A Java client with a `producer` credential can write any time that it has not sealed. Replicas cannot check it against their clocks, because they must agree on which entries are valid.
 
+A replica could instead withhold its acknowledgement by its own clock, as it does for a full journal. That was examined and not built, because an honest writer can produce the same entries:
+
+| Forged time | The honest writer with the same bytes |
+|---|---|
+| Early | One that is paused or cut off between assigning the time and sending. Its entry may already be on one replica, so it cannot be given another time |
+| Late | One whose application has sealed ahead, which `max_seal_lead` allows up to 31 days. Its events take the sealed time |
+
+Only a writer that the cluster trusts closes this, such as the gateway.
+
 ## Equal times
 
 With one time for a batch, "block card 7" and "unblock card 7" in one request tie, and ties are ordered by their fields. So each event takes a microsecond.

@@ -32,6 +32,9 @@ deployment with such a sort, and every added `map` field before one, because wai
 constant instead, also where the type has changed. Among themselves they keep their order by the other fields, and they may
 tie otherwise with records that arrive after the switch. A plan of earlier rules has no tie fields, and replays as it ran.
 
+The constant cannot be replaced by the true value. The old version dropped that column before the row began to wait, and the row's input may be truncated, so two histories that differ only in that column leave the same state.
+A fix must store every column of a waiting row in advance, which still misses added fields, or keep the old version running until those rows are released. Neither was built.
+
 `RandomChangeTest` found the expected consequence: a `float64` sum from before an upgrade differs from
 that of a new deployment. For pipelines with tie fields, its upgrade case therefore ends at `V3`.
 

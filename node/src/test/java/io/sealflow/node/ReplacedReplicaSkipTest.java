@@ -140,6 +140,23 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     assertSkipIsRefusedAfterRestart();
   }
 
+  /** An expected failure; see journal/bug-skip-after-two-snapshots.md. */
+  @ParameterizedTest
+  @EnumSource(names = {"SEAL", "ORDER"})
+  void knownBugSkipIsAcceptedAfterSnapshotsOfBothVotersLastProcesses(Placement placement) {
+    startWithoutSecondWorker(placement);
+    List<SimulatedNode> voters = List.of(getWorkers().get(0), getWorkers().get(2));
+    var oldDisks = voters.stream().map(voter -> voter.getDisk().takeSnapshot()).toList();
+    deliverRecord();
+    for (int index = 0; index < voters.size(); index++) {
+      voters.get(index).crash();
+      voters.get(index).getDisk().restore(oldDisks.get(index));
+    }
+
+    assertThatThrownBy(this::assertSkipIsRefusedAfterRestart)
+        .hasMessageContaining("Expecting code to raise a throwable");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SEAL", "FOLD", "ORDER"})
   void recordThatArrivedDuringAnOutageOfAllWorkersCanBeSkipped(Placement placement) {
