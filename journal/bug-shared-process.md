@@ -13,4 +13,4 @@ Open segments already rolled. Until the replicas have moved, and for good if the
 
 **Cost.** A further kind of problem, from feature level 5. Each status or scrape of the leader passes over all segments once more. While the problem lasts, a rolling restart waits.
 
-**Test.** `SharedProcessTest`.
+**Test.** `MergedProcessTest`.

@@ -2,127 +2,74 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.client.AdminClient;
-import io.sealflow.protocol.control.HealthRequests.Problem;
+import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
-import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.metadata.ClusterMetadata;
-import io.sealflow.protocol.metadata.NodeRecord;
-import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.io.TempDir;
 
-/** In one zone, ingest nodes have the ids 3 to 6, and workers 7 to 10. */
 class SharedProcessTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final ClusterLayout LAYOUT =
+      new ClusterLayout(3, 6, 6, 0, Map.of("memory", "256MiB"), ClusterLayout.Sharing.PROCESSES, 0);
 
-  private final Simulation simulation = new Simulation(1);
-  private final AssembledCluster cluster =
-      new AssembledCluster(
-          simulation, IntStream.range(0, 11).mapToObj(id -> createSpec(id, id)).toList());
-  private final AdminClient admin = cluster.connect(simulation.addClient()).getAdminClient();
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5, 7, 8, 9})
-  void replicasLeaveMergedNodes(int firstNodeId) {
+  /** Without the processes, the spare in a surviving zone would take the third replica. */
+  @Test
+  void noProcessGetsTwoReplicasWhileAZoneIsDown() {
+    Simulation simulation = new Simulation(1);
+    AssembledCluster cluster = new AssembledCluster(simulation, LAYOUT.createNodes());
     HourlyTotalsJob job = cluster.deployJob();
+    ClusterMetadata metadata = cluster.connect(simulation.addClient()).getMetadata();
     job.produceHour();
+    simulation.getNodes().stream()
+        .filter(node -> node.getSpec().zone().equals("zone-3"))
+        .forEach(SimulatedNode::crash);
+    for (int count = 0; count < 8; count++) {
+      job.produceHour();
+      simulation.runFor(Duration.ofSeconds(50));
+    }
 
-    mergeNodes(firstNodeId, firstNodeId + 1);
-    job.produceHour();
-    simulation.runFor(TIMEOUT);
-
-    assertDistinctProcesses();
-    simulation.getNode(firstNodeId).crash();
-    simulation.getNode(firstNodeId + 1).crash();
-    job.produceHour();
+    assertThat(metadata.getActivePlacements())
+        .isNotEmpty()
+        .allSatisfy(placement -> assertSeparateProcesses(metadata, placement.nodes()));
+    assertThat(metadata.getWrittenLogs())
+        .filteredOn(log -> log.getOpenSegment() != null)
+        .isNotEmpty()
+        .allSatisfy(log -> assertSeparateProcesses(metadata, log.getOpenSegment().getNodeIds()));
     job.verifySinks();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 7})
-  void replicasThatCannotMoveAreAProblem(int firstNodeId) {
-    cluster.deployJob().produceHour();
-
-    mergeNodes(firstNodeId, firstNodeId + 1);
-    mergeNodes(firstNodeId + 2, firstNodeId + 3);
-    simulation.runFor(Duration.ofSeconds(20));
-
-    assertThat(getProblemKinds()).contains(Problem.Kind.SHARED_PROCESS);
-  }
-
   @Test
-  void cancelledDrainKeepsTheReplicaOfAnAbsentProcess() {
-    mergeNodes(3, 4);
-    cluster.deployJob().produceHour();
-    simulation.getNode(6).crash();
-    simulation.runFor(Duration.ofSeconds(20));
-    for (String name : List.of("node-3", "node-4")) {
-      for (boolean isDraining : List.of(true, false)) {
-        waitFor(admin.setDraining(name, isDraining));
-        simulation.runFor(Duration.ofSeconds(10));
-      }
+  void nodesOfOneProcessServeAndRestartTogether(@TempDir Path directory) {
+    try (LocalCluster cluster = LocalCluster.start(directory, LAYOUT.withoutOptimizingCompiler());
+        SealflowClient client = cluster.connect()) {
+      HourlyTotalsJob job =
+          new HourlyTotalsJob(
+              client, done -> assertThat(Polling.waitUntil(done, Duration.ofMinutes(3))).isTrue());
+      job.deployPipeline();
+      job.produceHour();
+      List<Integer> workers = cluster.getNodes(NodeRole.WORKER).stream().map(NodeSpec::id).toList();
+      assertThat(workers.stream().map(cluster::getProcessId).distinct()).hasSize(3);
+
+      cluster.wipe(workers.getFirst());
+      assertThat(workers).filteredOn(cluster::isRunning).hasSize(4);
+      job.produceHour();
+      cluster.restart(workers.getFirst());
+      cluster.waitUntilReady();
+
+      assertThat(workers).allMatch(cluster::isRunning);
+      job.produceHour();
+      job.verifySinks();
     }
-
-    simulation.getNode(6).restart();
-    simulation.runFor(Duration.ofSeconds(30));
-
-    assertDistinctProcesses();
   }
 
-  private void mergeNodes(int firstNodeId, int secondNodeId) {
-    cluster.changeSpec(createSpec(secondNodeId, firstNodeId));
-    simulation.getNodes().forEach(SimulatedNode::restart);
-    waitFor(admin.waitUntilReady(TIMEOUT));
-  }
-
-  private void assertDistinctProcesses() {
-    ClusterMetadata metadata = cluster.getMetadata();
-    assertThat(
-            Stream.concat(
-                metadata.getShardPlacements().stream().map(ShardPlacement::nodes),
-                metadata.getWrittenLogs().stream()
-                    .flatMap(log -> log.segments().stream())
-                    .map(Segment::getNodeIds)))
-        .isNotEmpty()
-        .allMatch(
-            nodeIds ->
-                nodeIds.size() == 3
-                    && NodeRecord.countProcesses(nodeIds.stream().map(metadata::getNode).toList())
-                        == 3);
-    assertThat(getProblemKinds()).doesNotContain(Problem.Kind.SHARED_PROCESS);
-  }
-
-  private List<Problem.Kind> getProblemKinds() {
-    return waitFor(admin.getProblems(TIMEOUT)).stream().map(Problem::kind).toList();
-  }
-
-  private static NodeSpec createSpec(int id, int processId) {
-    NodeSpec spec =
-        id < 3
-            ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER, NodeRole.SEQUENCER)
-            : Simulation.createNodeSpec(id, id < 7 ? NodeRole.INGEST : NodeRole.WORKER);
-    return new NodeSpec(
-        id,
-        "node-" + id,
-        "zone",
-        spec.host(),
-        spec.port(),
-        spec.httpPort(),
-        spec.roles(),
-        "process-" + processId);
-  }
-
-  private <T> T waitFor(CompletableFuture<T> future) {
-    return simulation.runUntilDone(future, TIMEOUT);
+  private static void assertSeparateProcesses(ClusterMetadata metadata, List<Integer> nodeIds) {
+    assertThat(nodeIds).map(id -> metadata.getNode(id).spec().process()).doesNotHaveDuplicates();
   }
 }
