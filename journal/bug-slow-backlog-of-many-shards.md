@@ -30,6 +30,10 @@ Seconds from the workers' restart to the drain. The versions of a row ran at the
 
 In the first row, full collections fell from 72 to 99 for each worker to 22 to 26, and pauses from 21 to 9 s. With all changes the cache kept its capacity, and no input went to disk.
 
+The whole `SmallHeapTest` then passed ten of ten runs at a load average of 150 to 190, with the [bounds of state growth](state-growth.md) too. Nine ran three at a time on eight shared cores. This test took 76 to 115 s, including the start and the sending, which its timeout does not cover.
+
+The failure itself was not reproduced, so these causes are not proven to be CI's.
+
 What remains is a flat profile of about 18 s of processor time on each loop, and as much in the JIT compiler. Each shard of a table decodes all of the sink's entries, which is about a third of that.
 
 **Cost.** On a saturated worker that serves neither lookups nor a prompt stage, a message can wait 64 ms instead of 4. A probe no longer finds a corrupt entry; the read that follows does.
