@@ -14,6 +14,8 @@ A power loss alone loses no cut, and had no effect.
 
 **Rejected.** Syncing the file adds a sync to each vote. Storing a later offset in advance would refuse healthy disks.
 
-**Cost.** One small journal record for each applied cut, in place of a file write. Throughput was not measured. Release 0.4.0 ignores the watermark, so after a rollback a worker lacks the dependency until its next cut.
+**Cost.** One small journal record for each applied cut, in place of a file write. Throughput was not measured.
 
 **Test.** `SkewedBackupTest.laterWorkersWithoutACheckpointBlockTheCutLog`.
+
+The watermark is a change of the journal's contents, so it is written only from feature level 5. Until then the file is, which a node of 0.4.0 reads.

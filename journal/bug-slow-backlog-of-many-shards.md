@@ -39,3 +39,5 @@ What remains is a flat profile of about 18 s of processor time on each loop, and
 **Cost.** On a saturated worker that serves neither lookups nor a prompt stage, a message can wait 64 ms instead of 4. A probe no longer finds a corrupt entry; the read that follows does.
 
 **Tests.** `ProbeCostTest`, `ShardSchedulerTest.waitingTasksGetTwoThirdsOfALoopWhoseOtherWorkIsSlow` and `TableMemoryTest`.
+
+`config/slow-tests.txt` also counted this class as 4 cores, although each of its clusters has nine processes, three of them saturated and compiling. It now counts as 12, and starts first. Its limits are unchanged.

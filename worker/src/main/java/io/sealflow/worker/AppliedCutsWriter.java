@@ -1,17 +1,23 @@
 package io.sealflow.worker;
 
 import io.sealflow.protocol.log.LogDependency;
+import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.shard.ShardContext;
 
 /** Stores the cuts from which an ordered shard's output stems. */
 final class AppliedCutsWriter {
+  /** The first feature level at which the journal stores them. */
+  private static final int WATERMARK_LEVEL = 5;
+
   private final ShardContext context;
+  private final CheckpointStore store;
   private final LogDependencies dependencies;
   private long storedCutOffset;
 
-  AppliedCutsWriter(ShardContext context, LogDependencies dependencies) {
+  AppliedCutsWriter(ShardContext context, CheckpointStore store, LogDependencies dependencies) {
     this.context = context;
+    this.store = store;
     this.dependencies = dependencies;
   }
 
@@ -25,11 +31,19 @@ final class AppliedCutsWriter {
     if (cuts != null
         && cuts.endOffset() > storedCutOffset
         && !replica.isRecomputing()
-        // The logs of a shard are deleted together, so one watermark covers them all.
-        && context.getOutputLogs().stream()
-            .limit(1)
-            .allMatch(log -> dependencies.tryStoreCuts(log, cuts))) {
+        && tryStoreCuts(cuts)) {
       storedCutOffset = cuts.endOffset();
     }
+  }
+
+  private boolean tryStoreCuts(LogDependency cuts) {
+    if (context.node().disk().getFeatureLevel() < WATERMARK_LEVEL) {
+      store.writeAppliedCuts(cuts);
+      return true;
+    }
+    // The logs of a shard are deleted together, so one watermark covers them all.
+    return context.getOutputLogs().stream()
+        .limit(1)
+        .allMatch(log -> dependencies.tryStoreCuts(log, cuts));
   }
 }

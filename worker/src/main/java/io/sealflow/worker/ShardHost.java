@@ -103,7 +103,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     List<String> components = pipeline.getIsolatedComponents(context.id().stage());
     isolation = new ComponentIsolation(context, resources, store, poisonRecords, components);
     libraries = new LibrarySelector(context, store);
-    appliedCuts = new AppliedCutsWriter(context, resources.dependencies());
+    appliedCuts = new AppliedCutsWriter(context, store, resources.dependencies());
     report = new ShardReport(context, store, resources.dependencies(), task, this::getState);
     transfer = new StateTransfer(context, store, resources.scheduler(), report, this);
   }

@@ -60,7 +60,9 @@ public final class CheckpointStore {
   private static final String TEMPORARY_NAME = "manifest.tmp";
   private static final String STAGED_MANIFEST_NAME = "manifest.staged";
 
-  /** Releases up to 0.4.0 stored the cuts behind the output here instead of in the journal. */
+  /**
+   * Up to feature level 4, the cuts behind the output are stored here instead of in the journal.
+   */
   private static final String APPLIED_CUTS_NAME = "applied-cuts";
 
   private static final String STAGED_PREFIX = "staged-";
@@ -261,6 +263,15 @@ public final class CheckpointStore {
       file.sync(() -> {});
     }
     directory.syncDirectory(() -> {});
+  }
+
+  /**
+   * Stores the cuts behind the output for a node that may go back to 0.4.0. They are not synced.
+   */
+  public void writeAppliedCuts(LogDependency cuts) {
+    if (getUsableBytes() > 0) {
+      writeRecord(APPLIED_CUTS_NAME, LogDependency.class, cuts).close();
+    }
   }
 
   /** Returns the dependencies of the stored checkpoint and output, and changes no file. */
