@@ -35,8 +35,8 @@ class ShortDiskTest {
   private static final int BATCH_ROW_COUNT = 200;
   private static final int ROW_BYTES = 30;
 
-  /** With the older versions in runs that await a compaction. */
-  private static final int KEY_STATE_BYTES = 160;
+  /** Without the older versions in runs that await a compaction, which can double it. */
+  private static final int KEY_STATE_BYTES = 80;
 
   private static final long BATCH_BYTES = BATCH_ROW_COUNT * ROW_BYTES;
   private static final Duration STALL = Duration.ofSeconds(8);
@@ -133,7 +133,7 @@ class ShortDiskTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("sealflow.seedCount", 4));
   }
 
-  /** The state is up to a quarter of the disk, and may first arise from the backlog. */
+  /** The state is about a fifth of the disk, and may first arise from the backlog. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void backlogLeavesSpaceForTheCheckpointsOfAllWorkers(long seed) {
@@ -147,7 +147,7 @@ class ShortDiskTest {
     openSenders(producerCount, simulation.addClient());
     int batchCount = (int) (2 * diskBytes / BATCH_BYTES / producerCount);
 
-    senders.forEach(sender -> sender.start(batchCount, 5, diskBytes / 4 / KEY_STATE_BYTES));
+    senders.forEach(sender -> sender.start(batchCount, 5, diskBytes / 5 / KEY_STATE_BYTES));
     long pauseCount = random.nextBoolean() ? 0 : random.nextLong(diskBytes / 2 / ROW_BYTES);
     cluster.waitUntil(() -> savedCount >= pauseCount);
     cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
