@@ -592,6 +592,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A stage with cold state waited for the device every few rows](bug-short-slices-of-cold-state.md)
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
+- [A delivered record can be skipped after two workers return from snapshots (open)](bug-skip-after-two-snapshots.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)

@@ -6,6 +6,7 @@ import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.control.CallMessages.Call;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,9 +29,13 @@ final class MessageFuzzer {
   }
 
   static byte[] encodeMessage(Message message) {
-    WireWriter writer = new WireWriter();
+    WireWriter writer = createWriter();
     MessageCodec.encode(message, writer);
     return writer.toByteArray();
+  }
+
+  private static WireWriter createWriter() {
+    return new WireWriter().setRevision(SoftwareRelease.CURRENT.maxLevel());
   }
 
   /** Records {@code message}, or the request that it carries. */
@@ -57,7 +62,7 @@ final class MessageFuzzer {
   }
 
   private byte[] createRandomBytes() {
-    WireWriter writer = new WireWriter();
+    WireWriter writer = createWriter();
     writer.writeByte(writer.getRevision());
     writer.writeUnsigned(pickElement(messageIds));
     for (int index = 0; index < RANDOM_TOKEN_COUNT; index++) {
@@ -72,7 +77,7 @@ final class MessageFuzzer {
       // Most fields precede the bulk data of a message.
       int limit = random.nextBoolean() ? bytes.length : Math.min(bytes.length, 32);
       int position = random.nextInt(limit);
-      WireWriter writer = new WireWriter();
+      WireWriter writer = createWriter();
       for (int index = 0; index < bytes.length; index++) {
         if (index == position) {
           writeToken(writer);
