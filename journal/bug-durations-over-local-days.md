@@ -14,4 +14,14 @@ Found by an independent, model-run test. Cases: `rolling-week-of-local-days-hold
 
 **Cost.** A deployed pipeline with such a duration no longer switches to the present rules by itself, and its sources are held until it is edited.
 
+**Regression.** An independent, model-run test found that this also held a rolling week in `Asia/Shanghai`, whose clocks last changed in 1991 (`upgrade-holds-zone-without-clock-changes`). The advised edit discarded the state. Now `Bundles.findTransitionExemptions` names the deployed components that have the diagnostic. For them only transitions since 2026 are errors, and earlier ones give a warning. The bundle stores the names beside its other inherited defaults, and replacements inherit them. `TableChangeTest.pastClockChangesDoNotStopADeployedDuration` covers it.
+
+| Option | Result |
+|---|---|
+| Count only recent transitions for every file | Rejected. A new pipeline over Sao Paulo's events of 2018 would be wrong again |
+| Count transitions after the present time | Rejected. Nodes would analyze one stored bundle differently |
+| Leave such a pipeline on its old rules | Rejected. It would miss the other corrections, and no replacement would be valid |
+
+An exempt component that gets events from before 2026 stays as wrong around those transitions as it was. A zone that still changes its clocks is held as before.
+
 **Test.** `ClockChangeTest` takes nine constructs, four zones and five durations. Each pipeline is refused, or gives the same results across both changes of a year as six weeks earlier.

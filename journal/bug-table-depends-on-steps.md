@@ -20,6 +20,8 @@ An upgrade replaces a pipeline only if one of its tables is affected. It leaves 
 | Only sort by windows | 9 of 800 seeds still differed: seven through reads, one through an interval join and one through a coarse prefix |
 | That, and exclude reads and prefixes | 3 of 1,500 differed, all with sources that derive one window differently |
 
+**Regression.** An independent, model-run test found that the first option's fault had remained for the excluded outputs (`switch-makes-table-return-greatest-row`). A custom component emitted a provisional balance per record and the final one at the close; after the switch its table returned 100 instead of 30. Now, if one log holds the key, its order breaks ties of the sealed time. `Sink.holdsKey` tells that from what the record's own version stores, so records from several logs still compare by fields and replicas agree. A version of 0.4.0 without that key stores no such fact, so building such a table from its records needs `--accept`. Not switching those pipelines was rejected: every later replacement would have had the fault. `TableChangeTest.logOrderBreaksTiesOfTheSealedTime` covers it.
+
 **Cost.** A further sort key where `order_by` does not start with the time. The table of an excluded output without a sealed time needs a sequencer.
 
 **Test.** `StepIndependenceTest` runs random pipelines with every seal on three shards and with merged seals on one, and compares the tables. `TableChangeTest.upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong` covers the switch.

@@ -65,7 +65,7 @@ public final class Analyzer {
       ComponentAnalysis result = analyzeComponent(component);
       components.put(component.getName(), result);
       diagnostics.addAll(new DiagnosticRules(result, streams, keys, rules).findDiagnostics());
-      new LocalWindowRule(result, localFields, rules).findError().ifPresent(diagnostics::add);
+      LocalWindowRule.findDiagnostic(result, localFields, pipeline).ifPresent(diagnostics::add);
     }
     return new Analysis(
         pipeline,

@@ -5,8 +5,10 @@ import io.sealflow.model.AggregateTiming;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Durations;
 import io.sealflow.model.JoinInterval;
+import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SlidingWindow;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -18,9 +20,34 @@ import java.util.stream.LongStream;
  * <p>Counterexample: London's days start at 00:00 UTC in winter and at 23:00 in summer, so seven
  * UTC days hold eight of them in March. New York's start at 05:00 or 04:00, so they always hold
  * seven.
+ *
+ * @param firstTime only transitions after this time count
  */
-record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, RuleVersion rules) {
-  Optional<Diagnostic> findError() {
+record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, RuleVersion rules, Instant firstTime) {
+  /** Almost every zone has changed its offset at some time, such as from local mean time. */
+  private static final Instant FIRST_CHECKED_TIME = Instant.parse("1990-01-01T00:00:00Z");
+
+  /** A constant and not the clock, because every node must analyze a stored bundle alike. */
+  private static final Instant FIRST_CHECKED_TIME_IF_EXEMPT = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** An exempt component gets only a warning if the zone has had a fixed offset in recent times. */
+  static Optional<Diagnostic> findDiagnostic(ComponentAnalysis component, LocalWindowFields fields, Pipeline pipeline) {
+    Optional<String> problem = new LocalWindowRule(component, fields, pipeline.rules(), FIRST_CHECKED_TIME).findProblem();
+    boolean isExempt =
+        pipeline.transitionExemptComponents().contains(component.getName())
+            && new LocalWindowRule(component, fields, pipeline.rules(), FIRST_CHECKED_TIME_IF_EXEMPT).findProblem().isEmpty();
+    return problem.map(
+        predicate ->
+            new Diagnostic(
+                isExempt ? Diagnostic.Severity.WARNING : Diagnostic.Severity.ERROR,
+                "UNEVEN_WINDOW",
+                component.getName(),
+                component.component().signature().position(),
+                (isExempt ? "for events before " + FIRST_CHECKED_TIME_IF_EXEMPT + ", " : "")
+                    + "`" + component.getName() + "` " + predicate));
+  }
+
+  private Optional<String> findProblem() {
     if (!rules.isAtLeast(RuleVersion.V4)) {
       return Optional.empty();
     }
@@ -28,14 +55,7 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
     if (rules.isAtLeast(RuleVersion.V5)) {
       error = error.or(this::checkShiftedGate).or(this::checkTimeouts).or(this::checkPeriod);
     }
-    return error.map(
-        predicate ->
-            new Diagnostic(
-                Diagnostic.Severity.ERROR,
-                "UNEVEN_WINDOW",
-                component.getName(),
-                component.component().signature().position(),
-                "`" + component.getName() + "` " + predicate));
+    return error;
   }
 
   private Optional<String> checkSlidingWindow() {
@@ -58,14 +78,14 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
     String time = component.orderBy().getFirst().field();
     return findStarts(0, time).stream()
         .filter(
-            start -> everyMillis >= start.getSizeMillis() || start.isAmbiguousBound(everyMillis))
+            start -> everyMillis >= start.getSizeMillis() || start.isAmbiguousBound(everyMillis, firstTime))
         .filter(start -> crossesPeriod(start, everyMillis))
         .findFirst()
         .map(start -> "has periods over " + describeCrossing(time, start));
   }
 
-  private static boolean crossesPeriod(LocalWindowStart start, long periodMillis) {
-    return start.crossesBoundary(start.suffix().appendWindow(periodMillis), periodMillis);
+  private boolean crossesPeriod(LocalWindowStart start, long periodMillis) {
+    return start.crossesBoundary(start.suffix().appendWindow(periodMillis), periodMillis, firstTime);
   }
 
   private Optional<String> checkGate() {
@@ -77,7 +97,7 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
                 step ->
                     step instanceof TimeMapping.Rounding(long sizeMillis, _)
                         && sizeMillis >= start.getSizeMillis()
-                        && start.crossesBoundary(start.suffix(), sizeMillis))) {
+                        && start.crossesBoundary(start.suffix(), sizeMillis, firstTime))) {
           return Optional.of(
               "groups by `%s`, a UTC window over local windows of the time zone %s, which would hold one of them too many or too few when the clocks change; pass that zone to the outer `window` too"
                   .formatted(name, start.window().zone()));
@@ -154,7 +174,7 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
         if (origin.window().equals(target.window())
             && !isUtc
             && LongStream.of(boundsMillis)
-                .anyMatch(bound -> origin.isAmbiguousBound(bound - origin.getShiftTo(target)))) {
+                .anyMatch(bound -> origin.isAmbiguousBound(bound - origin.getShiftTo(target), firstTime))) {
           return Optional.of(origin);
         }
       }

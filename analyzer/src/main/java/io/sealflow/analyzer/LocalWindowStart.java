@@ -14,9 +14,6 @@ import java.util.stream.Stream;
  * changes do to a fixed duration or a UTC window over such times.
  */
 record LocalWindowStart(TimeMapping.ZonedRounding window, TimeMapping suffix) {
-  /** Almost every zone has changed its offset at some time, such as from local mean time. */
-  private static final Instant FIRST_CHECKED_TIME = Instant.parse("1990-01-01T00:00:00Z");
-
   private static final int ANY_FUTURE_YEAR = 2100;
   private static final long MAX_CHECKED_START_COUNT = 10_000;
 
@@ -46,20 +43,20 @@ record LocalWindowStart(TimeMapping.ZonedRounding window, TimeMapping suffix) {
     return other.suffix.apply(0) - suffix.apply(0);
   }
 
-  /** Returns the transitions after which the windows start at other UTC times than before. */
-  private Stream<ZoneOffsetTransition> getShiftingTransitions() {
+  /** Returns the transitions since {@code firstTime} after which the windows start at other UTC times than before. */
+  private Stream<ZoneOffsetTransition> getShiftingTransitions(Instant firstTime) {
     ZoneRules zone = window.zone().getZoneRules();
     return Stream.concat(
             zone.getTransitions().stream(),
             zone.getTransitionRules().stream().map(rule -> rule.createTransition(ANY_FUTURE_YEAR)))
-        .filter(transition -> transition.getInstant().isAfter(FIRST_CHECKED_TIME))
+        .filter(transition -> transition.getInstant().isAfter(firstTime))
         .filter(transition -> transition.getDuration().toMillis() % getSizeMillis() != 0);
   }
 
   /** Returns whether {@code mapping} gives a start another result after a transition. */
-  boolean crossesBoundary(TimeMapping mapping, long periodMillis) {
+  boolean crossesBoundary(TimeMapping mapping, long periodMillis, Instant firstTime) {
     long endMillis = Math.min(periodMillis, MAX_CHECKED_START_COUNT) * getSizeMillis();
-    return getShiftingTransitions()
+    return getShiftingTransitions(firstTime)
         .map(transition -> List.of(transition.getOffsetBefore(), transition.getOffsetAfter()))
         .distinct()
         .anyMatch(
@@ -73,11 +70,11 @@ record LocalWindowStart(TimeMapping.ZonedRounding window, TimeMapping suffix) {
   }
 
   /** Returns whether a transition can move the distance of two starts across {@code bound}. */
-  boolean isAmbiguousBound(long boundMillis) {
+  boolean isAmbiguousBound(long boundMillis, Instant firstTime) {
     long count = Math.round((double) boundMillis / getSizeMillis());
     long marginMillis = Math.abs(boundMillis - count * getSizeMillis());
     return count != 0
-        && getShiftingTransitions()
+        && getShiftingTransitions(firstTime)
             .anyMatch(transition -> marginMillis <= transition.getDuration().abs().toMillis());
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Sink;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which record of a key is the last in the table of a sink.
@@ -19,21 +18,16 @@ record TableRule(
     RuleVersion rules) {
   TableAnalysis analyzeTable(Sink sink) {
     String timeField = requireNonNull(streams.get(sink.stream())).findFinestTimeField();
-    String logComponent = findLogComponent(sink);
+    LogOrder order = LogOrder.find(components, streams, rules, sink.stream());
+    if (order != null && !order.holdsKey(sink.key())) {
+      order = null;
+    }
+    String logComponent = order == null ? null : order.component();
     TableAnalysis.LastRecord lastRecord = TableAnalysis.LastRecord.LOG_ORDER;
-    if (logComponent == null) {
+    if (order == null || (rules.isAtLeast(RuleVersion.V5) && order.dependsOnSteps(sink.key()))) {
       lastRecord =
           timeField == null ? TableAnalysis.LastRecord.ORDER : TableAnalysis.LastRecord.SEALED_TIME;
     }
     return new TableAnalysis(sink.stream(), sink.key(), lastRecord, timeField, logComponent);
-  }
-
-  private @Nullable String findLogComponent(Sink sink) {
-    LogOrder order = LogOrder.find(components, streams, rules, sink.stream());
-    return order != null
-            && order.holdsKey(sink.key())
-            && !(rules.isAtLeast(RuleVersion.V5) && order.dependsOnSteps(sink.key()))
-        ? order.component()
-        : null;
   }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,11 +46,15 @@ final class PipelineOptions {
   }
 
   Bundle loadBundle(int defaultShardCount) throws IOException {
+    return loadBundle(defaultShardCount, Set.of());
+  }
+
+  Bundle loadBundle(int defaultShardCount, Set<String> exemptions) throws IOException {
     Map<String, String> options = new TreeMap<>();
     options.put(PlannerOptions.SHARDS, Integer.toString(getShardCount(defaultShardCount)));
     stageShardCounts.forEach(
         (name, count) -> options.put(PlannerOptions.STAGE_SHARDS_PREFIX + name, count.toString()));
-    Bundle bundle = Bundles.load(pipelineFile, jars, options);
+    Bundle bundle = Bundles.load(pipelineFile, jars, options, exemptions);
     if (!isVerificationSkipped) {
       verifyComponents(bundle);
     }

@@ -10,6 +10,7 @@ import java.util.Map;
  * A valid, fully resolved pipeline. All lists have the order of the file.
  *
  * @param zones the time zones of its windows and fields, by id
+ * @param transitionExemptComponents see {@link TimestampDefaults#formatTransitionExemption}
  */
 public record Pipeline(
     String name,
@@ -17,7 +18,8 @@ public record Pipeline(
     List<Component> components,
     List<Sink> sinks,
     List<StoredZone> zones,
-    RuleVersion rules) {
+    RuleVersion rules,
+    List<String> transitionExemptComponents) {
   /** The name of the implicit sink of records that make a component fail. */
   public static final String ERRORS_SINK = "errors";
 

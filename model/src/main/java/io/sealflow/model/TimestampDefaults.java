@@ -9,7 +9,8 @@ import java.util.Set;
  * float64 to.
  *
  * @param millisecondNames sources and components whose default is milliseconds, and single fields
- *     as {@code source.field}; also the results of {@link #formatUncheckedCastsName}
+ *     as {@code source.field}; also the results of {@link #formatUncheckedCastsName} and {@link
+ *     #formatTransitionExemption}
  */
 public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames) {
   /** The entry of {@code millisecondNames} for all sources and components. */
@@ -23,6 +24,16 @@ public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames)
   /** Returns the entry by which {@code owner} keeps casting to decimals of any precision. */
   public static String formatUncheckedCastsName(String owner) {
     return owner + ":casts";
+  }
+
+  /** Returns the entry by which {@code component} may span past clock changes of a time zone. */
+  public static String formatTransitionExemption(String component) {
+    return component + ":transitions";
+  }
+
+  /** Returns whether {@code component} has the entry {@link #formatTransitionExemption}. */
+  public boolean hasTransitionExemption(String component) {
+    return millisecondNames.contains(formatTransitionExemption(component));
   }
 
   /** Returns whether the casts of the source or component {@code owner} check their precision. */

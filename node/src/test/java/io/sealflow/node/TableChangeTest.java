@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
@@ -51,9 +52,28 @@ class TableChangeTest {
         daily: {type: map, input: summaries, select: {card: card, time: time, revision: revision}}
         mixed: {type: union, inputs: [exact, daily]}
         paired: {type: join, kind: left, inputs: {left: exact, right: exact}, on: [card], interval: {time: time, from: 0s, to: 0s}}
+        hourly: {type: map, input: updates, select: {card: card, time: time, hour: hour, revision: revision}}
+        joined: {type: join, kind: left, inputs: {left: hourly, right: exact}, on: [card], interval: {time: time, from: 0s, to: 0s}}
+        hours: {type: map, input: joined, select: {card: card, hour: hour, revision: revision}}
         revisions: {type: map, input: paired, select: {card: card, revision: revision}}
       sinks: [updates, %s]
       """;
+  private static final String WEEKLY_PIPELINE =
+      """
+      pipeline: weeks
+      sources:
+        updates:
+          fields: {card: int64, time: timestamp, revision: int64}
+          derived: {hour: "window(time, '1h')", day: "window(time, '1d', '%s')"}
+          seal: [time]
+          session_timeout: never
+      components:
+        days: {type: aggregate, input: updates, by: [card, day], compute: {total: sum(revision)}}
+        weekly: {type: aggregate, input: days, by: [card], rolling: {time: day, size: 7d}, compute: {revision: sum(total)}}
+        largest: {type: deduplicate, input: updates, by: [card, hour], order_by: [revision desc]}
+      sinks: [{stream: weekly, key: [card]}, %s]
+      """;
+  private static final long WEEK_START_MILLIS = 12 * HOUR;
   private static final String SAME_TIME = "time: time";
 
   private final Simulation simulation = new Simulation(1);
@@ -75,7 +95,9 @@ class TableChangeTest {
     "V4, timeless, 2, false, true",
     "V4, numbered, 2, false, false",
     "V4, largest,  1, false, true",
-    "V4, timed,    2, true,  false"
+    "V4, timed,    2, true,  false",
+    "V4, hours,    2, false, true",
+    "V5, hours,    2, true,  false"
   })
   void builtTableHasTheLastRevisionsUnlessItIsRefused(
       RuleVersion rules, String sink, int shards, boolean hasFurtherVersion, boolean isRefused) {
@@ -179,22 +201,87 @@ class TableChangeTest {
   })
   void upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong(
       String sink, boolean hasOtherTime, int expectedVersion) {
-    cluster.setAutomaticRuleUpgrade(false);
-    simulation.getNodes().forEach(SimulatedNode::restart);
-    deployPipeline(createBundle(RuleVersion.V4, SAME_TIME, declareKey(sink)));
+    deployWithoutRuleUpgrade(createBundle(RuleVersion.V4, SAME_TIME, declareKey(sink)));
     sendUpdate(1, HOUR, 1);
     if (hasOtherTime) {
       replacePipeline(createBundle(RuleVersion.V4, "day: day", declareKey(sink)));
     }
     sendUpdate(1, 2 * HOUR, 2);
-    cluster.setAutomaticRuleUpgrade(true);
-    simulation.getNodes().forEach(SimulatedNode::restart);
-    simulation.runFor(Duration.ofSeconds(30));
+    runRuleUpgrade();
     sendUpdate(1, 3 * HOUR, 3);
     waitFor(producer.seal(4 * HOUR));
 
     assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
     assertThat(lookUpRevision(sink, 1)).isEqualTo(3L);
+  }
+
+  /** All revisions have one hour, and the last one is not the greatest. */
+  @ParameterizedTest
+  @CsvSource({"V4, 2", "V5, 1"})
+  void logOrderBreaksTiesOfTheSealedTime(RuleVersion rules, int expectedVersion) {
+    deployWithoutRuleUpgrade(createBundle(rules, SAME_TIME, declareKey("hours")));
+    sendUpdate(1, HOUR + 1000, 100);
+    sendUpdate(1, HOUR + 2000, 30);
+    waitFor(producer.seal(HOUR + 3000));
+    assertThat(lookUpRevision("hours", 1)).isEqualTo(30L);
+
+    runRuleUpgrade();
+    assertThat(lookUpRevision("hours", 1)).isEqualTo(30L);
+    sendUpdate(1, HOUR + 4000, 20);
+    sendUpdate(1, HOUR + 5000, 10);
+    waitFor(producer.seal(2 * HOUR));
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
+    assertThat(lookUpRevision("hours", 1)).isEqualTo(10L);
+  }
+
+  /** The sink {@code largest} makes the controllers switch the rules. */
+  @ParameterizedTest
+  @CsvSource({"Asia/Shanghai, updates, 1", "America/Sao_Paulo, '{stream: largest, key: [card]}', 2"})
+  void pastClockChangesDoNotStopADeployedDuration(String zone, String sink, int expectedVersion) {
+    deployWithoutRuleUpgrade(createWeeklyBundle(RuleVersion.V4, zone, sink, null));
+    sendUpdate(1, WEEK_START_MILLIS, 100);
+    runRuleUpgrade();
+    assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
+    sendUpdate(1, WEEK_START_MILLIS + 24 * HOUR, 100);
+    waitFor(producer.seal(WEEK_START_MILLIS + 48 * HOUR));
+    assertThat(lookUpRevision("weekly", 1)).isEqualTo(200L);
+
+    Bundle running = waitFor(admin.downloadBundle(waitFor(replacements.getStatus()).deployment()));
+    replacePipeline(createWeeklyBundle(RuleVersion.CURRENT, zone, sink + ", days", running));
+    sendUpdate(1, WEEK_START_MILLIS + 72 * HOUR, 100);
+    waitFor(producer.seal(WEEK_START_MILLIS + 96 * HOUR));
+    assertThat(lookUpRevision("weekly", 1)).isEqualTo(300L);
+    assertThatThrownBy(() -> createWeeklyBundle(RuleVersion.CURRENT, zone, sink, null))
+        .hasMessageContaining("UNEVEN_WINDOW");
+  }
+
+  @Test
+  void recurringClockChangesRefuseADeployedDuration() {
+    Bundle running = createWeeklyBundle(RuleVersion.V4, "Europe/London", "updates", null);
+
+    assertThatThrownBy(() -> Bundles.planBundle(running, RuleVersion.CURRENT))
+        .hasMessageContaining("UNEVEN_WINDOW");
+  }
+
+  private static Bundle createWeeklyBundle(
+      RuleVersion rules, String zone, String sinks, @Nullable Bundle running) {
+    Set<String> names = running == null ? Set.of() : Bundles.findTransitionExemptions(running);
+    String text = WEEKLY_PIPELINE.formatted(zone, sinks);
+    return Bundles.create(
+        new PipelineFiles("pipeline.yaml", text, Map.of(), rules, names), List.of(), Map.of());
+  }
+
+  private void deployWithoutRuleUpgrade(Bundle bundle) {
+    cluster.setAutomaticRuleUpgrade(false);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    deployPipeline(bundle);
+  }
+
+  private void runRuleUpgrade() {
+    cluster.setAutomaticRuleUpgrade(true);
+    simulation.getNodes().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(30));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.sealflow.model.Component;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.load.AnnotationResolver;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineDocument;
@@ -28,7 +29,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Builds and plans bundles. Custom classes are configured here, so that the nodes that store logs
@@ -41,11 +45,18 @@ public final class Bundles {
   /** Reads a pipeline file, its lookup tables and {@code jars}; see {@link PlannerOptions}. */
   public static Bundle load(Path pipelineFile, List<Path> jars, Map<String, String> options)
       throws IOException {
+    return load(pipelineFile, jars, options, Set.of());
+  }
+
+  /** Loads a replacement, with the {@link #findTransitionExemptions} of the running bundle. */
+  public static Bundle load(Path pipelineFile, List<Path> jars, Map<String, String> options, Set<String> exemptions)
+      throws IOException {
     List<byte[]> jarContents = new ArrayList<>();
     for (Path jar : jars) {
       jarContents.add(Files.readAllBytes(jar));
     }
-    return create(PipelineLoader.readFiles(pipelineFile), jarContents, options);
+    PipelineFiles files = PipelineLoader.readFiles(pipelineFile);
+    return create(new PipelineFiles(files.fileName(), files.text(), files.tables(), files.rules(), exemptions), jarContents, options);
   }
 
   /** Returns the bundle of a pipeline without lookup tables and jars. */
@@ -91,6 +102,9 @@ public final class Bundles {
     }
     requireCompatibleLibraries(analysis.pipeline(), classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
+    if (!files.millisecondNames().isEmpty()) {
+      allOptions.put(StoredPlans.MILLISECOND_NAMES, String.join(",", new TreeSet<>(files.millisecondNames())));
+    }
     OperatorCatalog catalog = new OperatorCatalog(classLoader, Map.of());
     allOptions.putAll(catalog.describeCustomReads(analysis.pipeline().components()));
     allOptions.keySet().removeIf(name -> name.startsWith(OperatorCatalog.PLAIN_STATE_PREFIX));
@@ -118,10 +132,43 @@ public final class Bundles {
   /** Plans {@code bundle} anew, with its options and by {@code rules}. Runs no custom code. */
   public static Bundle planBundle(Bundle bundle, RuleVersion rules) {
     ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
+    Bundle exempted = bundle;
+    if (bundle.plan() != null && rules.isAtLeast(RuleVersion.V5)) {
+      Set<String> names = new TreeSet<>(StoredPlans.readMillisecondNames(bundle));
+      if (names.addAll(findTransitionExemptions(bundle))) {
+        exempted = StoredPlans.withMillisecondNames(bundle, names);
+      }
+    }
     return addPlan(
-        bundle,
-        analyzeForDeployment(StoredPlans.getFiles(bundle, rules), classLoader),
+        exempted,
+        analyzeForDeployment(StoredPlans.getFiles(exempted, rules), classLoader),
         classLoader);
+  }
+
+  /**
+   * Returns the {@link TimestampDefaults#formatTransitionExemption} of each component of the planned
+   * {@code bundle} whose duration over local windows was deployed before the rules V5 checked it.
+   */
+  public static Set<String> findTransitionExemptions(Bundle bundle) {
+    Pipeline pipeline;
+    try {
+      pipeline = loadByCurrentRules(bundle, ComponentJars.createClassLoader(bundle.jars()));
+    } catch (InvalidPipelineException invalid) {
+      // The replacement that corrects this file must remain possible.
+      return Set.of();
+    }
+    return pipeline.zones().isEmpty()
+        ? Set.of()
+        : Analyzer.analyze(pipeline).diagnostics().stream()
+            .filter(diagnostic -> diagnostic.code().equals("UNEVEN_WINDOW"))
+            .map(diagnostic -> Objects.requireNonNull(diagnostic.component()))
+            .map(TimestampDefaults::formatTransitionExemption)
+            .collect(Collectors.toSet());
+  }
+
+  private static Pipeline loadByCurrentRules(Bundle bundle, ClassLoader classLoader) {
+    return PipelineLoader.load(
+        StoredPlans.getFiles(bundle, RuleVersion.CURRENT), new AnnotationResolver(classLoader));
   }
 
   /**
@@ -130,9 +177,7 @@ public final class Bundles {
    */
   public static Plan planDespiteDiagnostics(Bundle bundle) {
     ClassLoader classLoader = ComponentJars.createClassLoader(bundle.jars());
-    Pipeline pipeline =
-        PipelineLoader.load(
-            StoredPlans.getFiles(bundle, RuleVersion.CURRENT), new AnnotationResolver(classLoader));
+    Pipeline pipeline = loadByCurrentRules(bundle, classLoader);
     return StoredPlans.read(addPlan(bundle, Analyzer.analyze(pipeline), classLoader));
   }
 

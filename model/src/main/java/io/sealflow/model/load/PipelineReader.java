@@ -84,7 +84,8 @@ final class PipelineReader {
             .map(sink -> errors.getOrDefault(() -> readKey(sink, schemas.get(sink.stream())), sink))
             .toList(),
         values.parser().getZoneReader().getZones(),
-        rules);
+        rules,
+        components.stream().map(Component::getName).filter(values.timestamps()::hasTransitionExemption).toList());
   }
 
   /** Returns {@code sink} with its key. {@code schema} is null if the stream has an error. */

@@ -52,7 +52,7 @@ record SinkHistory(VersionStatus status, Bundle running) {
         }
       } else if (!key.matchesFields(sink.schema(), earlier.schema())) {
         risks.add("its table would lack the earlier records that have other key fields or types");
-      } else if (!hasOrder(version, earlier, key)) {
+      } else if (!hasOrder(version, earlier, key) || lacksTieOrder(earlier, sink, key)) {
         risks.add(
             "no order relates the earlier records of a key, so its table could keep a superseded one");
       }
@@ -73,6 +73,14 @@ record SinkHistory(VersionStatus status, Bundle running) {
                     || !source.seal().isTimed()
                     || lastEventTimes.containsKey(source.name())
                     || status.unboundedSources().contains(source.name()));
+  }
+
+  /** Release 0.4.0 did not store whether one log held each key, so a build cannot use its order. */
+  private static boolean lacksTieOrder(Sink earlier, Sink sink, SinkKey key) {
+    return key.selectsByTime()
+        && sink.holdsKey(key.fields())
+        && earlier.order() == null
+        && !earlier.holdsKey(key.fields());
   }
 
   /** A build reads one log after the other, so only their times relate the records of two logs. */

@@ -53,6 +53,11 @@ public record TableLayout(
 
   /** Returns the schema of the sink's records in {@code version}, which must have the sink. */
   public Schema getSchema(int version) {
-    return requireNonNull(versions.getVersion(version).findSink(sink.name())).schema();
+    return getSink(version).schema();
+  }
+
+  /** Returns the sink as {@code version}, which must have it, declares it. */
+  public Sink getSink(int version) {
+    return requireNonNull(versions.getVersion(version).findSink(sink.name()));
   }
 }

@@ -41,6 +41,13 @@ public record Sink(
     return new Sink(name, schema, outputs, newRetentionMillis, key, order);
   }
 
+  /** Returns whether one log is known to hold all records of each value of {@code fields}. */
+  public boolean holdsKey(List<String> fields) {
+    return order != null
+        ? order.holdsKey(fields)
+        : key != null && !key.selectsByTime() && fields.containsAll(key.fields());
+  }
+
   /**
    * Returns the field that orders these records in a table whose time is {@code timeField}: that
    * field, or else their own sealed time, or null.

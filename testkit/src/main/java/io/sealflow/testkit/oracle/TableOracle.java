@@ -11,6 +11,7 @@ public final class TableOracle {
   private final int[] keyIndexes;
   private final int timeIndex;
   private final boolean selectsByTime;
+  private final boolean hasLogOrder;
 
   public TableOracle(Analysis analysis, String sink) {
     TableAnalysis table = requireNonNull(analysis.findTable(sink));
@@ -19,6 +20,7 @@ public final class TableOracle {
     String timeField = table.timeField();
     timeIndex = timeField == null ? -1 : schema.requireIndex(timeField);
     selectsByTime = table.lastRecord() == TableAnalysis.LastRecord.SEALED_TIME;
+    hasLogOrder = table.logComponent() != null;
   }
 
   public Tuple getKey(Tuple record) {
@@ -40,8 +42,9 @@ public final class TableOracle {
       return later;
     }
     int order = CanonicalOrder.compareValues(earlier.get(timeIndex), later.get(timeIndex));
-    return (order != 0 ? order : CanonicalOrder.compareFields(earlier.toList(), later.toList())) > 0
-        ? earlier
-        : later;
+    if (order == 0 && !hasLogOrder) {
+      order = CanonicalOrder.compareFields(earlier.toList(), later.toList());
+    }
+    return order > 0 ? earlier : later;
   }
 }

@@ -109,7 +109,7 @@ final class TableRows {
             ? TableRow.BY_TIME.compare(
                 tableTimes.convertTime(earlier), tableTimes.convertTime(later))
             : -1;
-    if (order == 0) {
+    if (order == 0 && !hasLogOrder(later)) {
       Schema schema = layout.getSchema(TableCodec.getVersion(later.record()));
       order =
           hasEqualFields(schema, layout.getSchema(TableCodec.getVersion(earlier.record())))
@@ -117,6 +117,13 @@ final class TableRows {
               : -1;
     }
     return order > 0 ? earlier : later;
+  }
+
+  /** Returns whether one log holds each key, now and in the version of {@code row}. */
+  private boolean hasLogOrder(TableRow row) {
+    List<String> fields = layout.key().fields();
+    return layout.sink().holdsKey(fields)
+        && layout.getSink(TableCodec.getVersion(row.record())).holdsKey(fields);
   }
 
   private static boolean hasEqualFields(Schema first, Schema second) {
