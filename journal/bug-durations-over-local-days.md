@@ -14,7 +14,7 @@ Found by an independent, model-run test. Cases: `rolling-week-of-local-days-hold
 
 **Cost.** A deployed pipeline with such a duration no longer switches to the present rules by itself, and its sources are held until it is edited.
 
-**Regression.** An independent, model-run test found that this also held a rolling week in `Asia/Shanghai`, whose clocks last changed in 1991 (`upgrade-holds-zone-without-clock-changes`). The advised edit discarded the state. Now `Bundles.findTransitionExemptions` names the deployed components that have the diagnostic. For them only transitions since 2026 are errors, and earlier ones give a warning. The bundle stores the names beside its other inherited defaults, and replacements inherit them. `TableChangeTest.pastClockChangesDoNotStopADeployedDuration` covers it.
+**Regression.** An independent, model-run test found that this also held a rolling week in `Asia/Shanghai`, whose clocks last changed in 1991 (`upgrade-holds-zone-without-clock-changes`). The advised edit discarded the state. Now `Bundles.findExemptions` names the deployed components that have the diagnostic. For them only transitions since 2026 are errors, and earlier ones give a warning. The bundle stores the names beside its other inherited defaults, and replacements inherit them. `TableChangeTest.pastClockChangesDoNotStopADeployedDuration` covers it.
 
 | Option | Result |
 |---|---|

@@ -22,6 +22,10 @@ An upgrade replaces a pipeline only if one of its tables is affected. It leaves 
 
 **Regression.** An independent, model-run test found that the first option's fault had remained for the excluded outputs (`switch-makes-table-return-greatest-row`). A custom component emitted a provisional balance per record and the final one at the close; after the switch its table returned 100 instead of 30. Now, if one log holds the key, its order breaks ties of the sealed time. `Sink.holdsKey` tells that from what the record's own version stores, so records from several logs still compare by fields and replicas agree. A version of 0.4.0 without that key stores no such fact, so building such a table from its records needs `--accept`. Not switching those pipelines was rejected: every later replacement would have had the fault. `TableChangeTest.logOrderBreaksTiesOfTheSealedTime` covers it.
 
+Breaking every such tie by log order failed 1 of 200 seeds of `StepIndependenceTest`: an `anti` join whose reads wait for the seal of a key outside the gate. `WindowOrderRule.hasOrderedReads` therefore leaves those ties, and those of reads that are not sorted by their sealed time, to the fields. If a sink keeps only a time that is coarser than the component's window, its ties follow the log as in 0.4.0, and can still depend on the steps.
+
+The same test found that any other reason for the switch still gave an excluded table without a sealed time a sequencer, and held the sources on a cluster without one (`switch-needs-absent-sequencer`). `Bundles.findExemptions` now names such a deployed table, which keeps log order, also across replacements. Its last record can depend on the steps as before. `TableChangeTest.deployedTableNeedsNoSequencerAfterTheSwitch` covers it.
+
 **Cost.** A further sort key where `order_by` does not start with the time. The table of an excluded output without a sealed time needs a sequencer.
 
 **Test.** `StepIndependenceTest` runs random pipelines with every seal on three shards and with merged seals on one, and compares the tables. `TableChangeTest.upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong` covers the switch.

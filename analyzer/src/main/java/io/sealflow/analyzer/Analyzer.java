@@ -74,7 +74,7 @@ public final class Analyzer {
         graph.getCycles(),
         pipeline.sinks().stream()
             .filter(sink -> !sink.key().isEmpty())
-            .map(new TableRule(components, streams, rules)::analyzeTable)
+            .map(new TableRule(components, streams, pipeline)::analyzeTable)
             .toList(),
         List.copyOf(diagnostics));
   }

@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
  *
  * @param firstTime only transitions after this time count
  */
-record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, RuleVersion rules, Instant firstTime) {
+record LocalWindowRule(
+    ComponentAnalysis component, LocalWindowFields fields, RuleVersion rules, Instant firstTime) {
   /** Almost every zone has changed its offset at some time, such as from local mean time. */
   private static final Instant FIRST_CHECKED_TIME = Instant.parse("1990-01-01T00:00:00Z");
 
@@ -31,11 +32,16 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
   private static final Instant FIRST_CHECKED_TIME_IF_EXEMPT = Instant.parse("2026-01-01T00:00:00Z");
 
   /** An exempt component gets only a warning if the zone has had a fixed offset in recent times. */
-  static Optional<Diagnostic> findDiagnostic(ComponentAnalysis component, LocalWindowFields fields, Pipeline pipeline) {
-    Optional<String> problem = new LocalWindowRule(component, fields, pipeline.rules(), FIRST_CHECKED_TIME).findProblem();
+  static Optional<Diagnostic> findDiagnostic(
+      ComponentAnalysis component, LocalWindowFields fields, Pipeline pipeline) {
+    Optional<String> problem =
+        new LocalWindowRule(component, fields, pipeline.rules(), FIRST_CHECKED_TIME).findProblem();
     boolean isExempt =
         pipeline.transitionExemptComponents().contains(component.getName())
-            && new LocalWindowRule(component, fields, pipeline.rules(), FIRST_CHECKED_TIME_IF_EXEMPT).findProblem().isEmpty();
+            && new LocalWindowRule(
+                    component, fields, pipeline.rules(), FIRST_CHECKED_TIME_IF_EXEMPT)
+                .findProblem()
+                .isEmpty();
     return problem.map(
         predicate ->
             new Diagnostic(
@@ -44,7 +50,10 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
                 component.getName(),
                 component.component().signature().position(),
                 (isExempt ? "for events before " + FIRST_CHECKED_TIME_IF_EXEMPT + ", " : "")
-                    + "`" + component.getName() + "` " + predicate));
+                    + "`"
+                    + component.getName()
+                    + "` "
+                    + predicate));
   }
 
   private Optional<String> findProblem() {
@@ -78,14 +87,17 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
     String time = component.orderBy().getFirst().field();
     return findStarts(0, time).stream()
         .filter(
-            start -> everyMillis >= start.getSizeMillis() || start.isAmbiguousBound(everyMillis, firstTime))
+            start ->
+                everyMillis >= start.getSizeMillis()
+                    || start.isAmbiguousBound(everyMillis, firstTime))
         .filter(start -> crossesPeriod(start, everyMillis))
         .findFirst()
         .map(start -> "has periods over " + describeCrossing(time, start));
   }
 
   private boolean crossesPeriod(LocalWindowStart start, long periodMillis) {
-    return start.crossesBoundary(start.suffix().appendWindow(periodMillis), periodMillis, firstTime);
+    return start.crossesBoundary(
+        start.suffix().appendWindow(periodMillis), periodMillis, firstTime);
   }
 
   private Optional<String> checkGate() {
@@ -174,7 +186,9 @@ record LocalWindowRule(ComponentAnalysis component, LocalWindowFields fields, Ru
         if (origin.window().equals(target.window())
             && !isUtc
             && LongStream.of(boundsMillis)
-                .anyMatch(bound -> origin.isAmbiguousBound(bound - origin.getShiftTo(target), firstTime))) {
+                .anyMatch(
+                    bound ->
+                        origin.isAmbiguousBound(bound - origin.getShiftTo(target), firstTime))) {
           return Optional.of(origin);
         }
       }

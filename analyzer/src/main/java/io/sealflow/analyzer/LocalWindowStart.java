@@ -43,7 +43,10 @@ record LocalWindowStart(TimeMapping.ZonedRounding window, TimeMapping suffix) {
     return other.suffix.apply(0) - suffix.apply(0);
   }
 
-  /** Returns the transitions since {@code firstTime} after which the windows start at other UTC times than before. */
+  /**
+   * Returns the transitions since {@code firstTime} after which the windows start at other UTC
+   * times than before.
+   */
   private Stream<ZoneOffsetTransition> getShiftingTransitions(Instant firstTime) {
     ZoneRules zone = window.zone().getZoneRules();
     return Stream.concat(

@@ -20,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param shardCopies for each field that determines the component's shard, the stream's copies
  * @param orderingCopies null if the order is independent of how the seals fall into steps.
  *     Otherwise it is only among records that agree in one of these fields
+ * @param ordersTies whether the log's order can decide between records of one sealed time
  */
 public record LogOrder(
-    String component, List<List<String>> shardCopies, @Nullable List<String> orderingCopies) {
+    String component,
+    List<List<String>> shardCopies,
+    @Nullable List<String> orderingCopies,
+    boolean ordersTies) {
   /** Returns null if {@code stream} has no such component. */
   public static @Nullable LogOrder find(Analysis analysis, String stream) {
     return find(analysis.components(), analysis.streams(), analysis.pipeline().rules(), stream);
@@ -50,14 +54,15 @@ public record LogOrder(
         if (component.hasUnsealedReader() || component.component().broadcastsRight()) {
           return null;
         }
-        List<String> ordering =
-            new WindowOrderRule(component, streams, rules).findOrderingFields(output);
+        WindowOrderRule windows = new WindowOrderRule(component, streams, rules);
+        List<String> ordering = windows.findOrderingFields(output);
         return new LogOrder(
             component.getName(),
             component.findShardFields(components).stream()
                 .map(field -> findCopies(originals, List.of(field)))
                 .toList(),
-            ordering == null ? null : findCopies(originals, ordering));
+            ordering == null ? null : findCopies(originals, ordering),
+            windows.hasOrderedReads(output));
       }
       if (!component.isStateless()
           || component.component() instanceof Component.Custom

@@ -64,7 +64,10 @@ record TableChecker(Analysis analysis) {
       List<Set<String>> copies = new ArrayList<>();
       component.findShardFields(analysis.components()).forEach(field -> copies.add(Set.of(field)));
       List<String> ordering = windows.findOrderingFields(output);
-      if (rules.isAtLeast(RuleVersion.V5) && ordering != null) {
+      boolean isExempt =
+          analysis.pipeline().sequencerExemptSinks().contains(sink.stream())
+              && findSealedTimes(analysis.getStream(sink.stream())).isEmpty();
+      if (rules.isAtLeast(RuleVersion.V5) && ordering != null && !isExempt) {
         copies.add(Set.copyOf(ordering));
       }
       if (reachesKey(component.component(), output, copies, sink)) {

@@ -2,6 +2,7 @@ package io.sealflow.analyzer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.Sink;
 import java.util.Map;
@@ -15,18 +16,22 @@ import java.util.Map;
 record TableRule(
     Map<String, ComponentAnalysis> components,
     Map<String, StreamAnalysis> streams,
-    RuleVersion rules) {
+    Pipeline pipeline) {
   TableAnalysis analyzeTable(Sink sink) {
     String timeField = requireNonNull(streams.get(sink.stream())).findFinestTimeField();
-    LogOrder order = LogOrder.find(components, streams, rules, sink.stream());
-    if (order != null && !order.holdsKey(sink.key())) {
-      order = null;
-    }
-    String logComponent = order == null ? null : order.component();
-    TableAnalysis.LastRecord lastRecord = TableAnalysis.LastRecord.LOG_ORDER;
-    if (order == null || (rules.isAtLeast(RuleVersion.V5) && order.dependsOnSteps(sink.key()))) {
-      lastRecord =
-          timeField == null ? TableAnalysis.LastRecord.ORDER : TableAnalysis.LastRecord.SEALED_TIME;
+    LogOrder order = LogOrder.find(components, streams, pipeline.rules(), sink.stream());
+    TableAnalysis.LastRecord lastRecord =
+        timeField == null ? TableAnalysis.LastRecord.ORDER : TableAnalysis.LastRecord.SEALED_TIME;
+    String logComponent = null;
+    if (order != null && order.holdsKey(sink.key())) {
+      if (!pipeline.rules().isAtLeast(RuleVersion.V5)
+          || !order.dependsOnSteps(sink.key())
+          || (timeField == null && pipeline.sequencerExemptSinks().contains(sink.stream()))) {
+        lastRecord = TableAnalysis.LastRecord.LOG_ORDER;
+      }
+      if (lastRecord != TableAnalysis.LastRecord.SEALED_TIME || order.ordersTies()) {
+        logComponent = order.component();
+      }
     }
     return new TableAnalysis(sink.stream(), sink.key(), lastRecord, timeField, logComponent);
   }

@@ -10,6 +10,7 @@ import io.sealflow.model.RuleVersion;
 import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.model.SortKey;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,10 +41,7 @@ public record WindowOrderRule(
    * only among records that agree in one of the returned fields.
    */
   @Nullable List<String> findOrderingFields(Signature.Output output) {
-    List<ComponentPath> paths =
-        component.paths().stream()
-            .filter(path -> path.emits() && path.to().equals(output.name()))
-            .toList();
+    List<ComponentPath> paths = findEmittingPaths(output);
     if (paths.stream().anyMatch(this::splitsPartition)) {
       return List.of();
     }
@@ -58,6 +56,36 @@ public record WindowOrderRule(
             : phaseCount == 1 && (!mixesWindows() || (sortsByWindows() && !hasConflictingTimes()));
     List<String> windows = getWindowFields();
     return isOrdered || windows.isEmpty() ? null : List.of(windows.getFirst());
+  }
+
+  private List<ComponentPath> findEmittingPaths(Signature.Output output) {
+    return component.paths().stream()
+        .filter(path -> path.emits() && path.to().equals(output.name()))
+        .toList();
+  }
+
+  /**
+   * Returns whether the reads of one partition keep their order when several steps release them.
+   */
+  boolean hasOrderedReads(Signature.Output output) {
+    return findEmittingPaths(output).stream()
+        .flatMap(path -> component.readerTerms().getOrDefault(path.from(), List.of()).stream())
+        .allMatch(term -> term.equals(term.restrictTo(component.gate())) || releasesInOrder(term));
+  }
+
+  private boolean releasesInOrder(SealTerm term) {
+    SealTerm.TimeField time =
+        component.orderBy().isEmpty() || component.orderBy().getFirst().descending()
+            ? null
+            : term.findTimeField(component.orderBy().getFirst().field());
+    return term.keyCopies().stream()
+            .noneMatch(copies -> Collections.disjoint(copies, component.gate()))
+        && (!term.isTimed()
+            || (time != null
+                && term.timeFields().stream()
+                    .allMatch(
+                        field ->
+                            TimeMappingOrder.determinesWindow(time.window(), field.window()))));
   }
 
   /** A read waits for its own seal too, so several steps can release those of one partition. */

@@ -52,7 +52,8 @@ final class DeployCommand implements Callable<Integer> {
       }
       PipelineReplacer replacer =
           new PipelineReplacer(client, replaceOptions, spec.commandLine().getOut());
-      Bundle bundle = pipelineOptions.loadBundle(replacer.getActiveShardCount(), replacer.findTransitionExemptions());
+      Bundle bundle =
+          pipelineOptions.loadBundle(replacer.getActiveShardCount(), replacer.findExemptions());
       MemoryCheck.checkBundle(client, bundle);
       checkRetention(client, bundle);
       replacer.replacePipeline(bundle);

@@ -53,8 +53,8 @@ final class PipelineReplacer {
         .shardCount();
   }
 
-  Set<String> findTransitionExemptions() {
-    return Bundles.findTransitionExemptions(CheckedChange.getRunningBundle(status, activeBundle));
+  Set<String> findExemptions() {
+    return Bundles.findExemptions(CheckedChange.getRunningBundle(status, activeBundle));
   }
 
   /** Prints the changes and, unless this is a dry run, switches to {@code bundle}. */

@@ -5,12 +5,14 @@ import io.sealflow.columnar.time.StoredZone;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A valid, fully resolved pipeline. All lists have the order of the file.
  *
  * @param zones the time zones of its windows and fields, by id
  * @param transitionExemptComponents see {@link TimestampDefaults#formatTransitionExemption}
+ * @param sequencerExemptSinks see {@link TimestampDefaults#formatSequencerExemption}
  */
 public record Pipeline(
     String name,
@@ -19,7 +21,8 @@ public record Pipeline(
     List<Sink> sinks,
     List<StoredZone> zones,
     RuleVersion rules,
-    List<String> transitionExemptComponents) {
+    List<String> transitionExemptComponents,
+    List<String> sequencerExemptSinks) {
   /** The name of the implicit sink of records that make a component fail. */
   public static final String ERRORS_SINK = "errors";
 
@@ -37,6 +40,14 @@ public record Pipeline(
         .filter(component -> component.getName().equals(componentName))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("no component '" + componentName + "'"));
+  }
+
+  /** Returns the entries of {@link TimestampDefaults#millisecondNames} for both exemptions. */
+  public List<String> formatExemptions() {
+    return Stream.concat(
+            transitionExemptComponents.stream().map(TimestampDefaults::formatTransitionExemption),
+            sequencerExemptSinks.stream().map(TimestampDefaults::formatSequencerExemption))
+        .toList();
   }
 
   /** Builds a map from the name of every stream, sources included, to its schema. */

@@ -9,8 +9,8 @@ import java.util.Set;
  * float64 to.
  *
  * @param millisecondNames sources and components whose default is milliseconds, and single fields
- *     as {@code source.field}; also the results of {@link #formatUncheckedCastsName} and {@link
- *     #formatTransitionExemption}
+ *     as {@code source.field}; also the results of {@link #formatUncheckedCastsName}, {@link
+ *     #formatTransitionExemption} and {@link #formatSequencerExemption}
  */
 public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames) {
   /** The entry of {@code millisecondNames} for all sources and components. */
@@ -34,6 +34,16 @@ public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames)
   /** Returns whether {@code component} has the entry {@link #formatTransitionExemption}. */
   public boolean hasTransitionExemption(String component) {
     return millisecondNames.contains(formatTransitionExemption(component));
+  }
+
+  /** Returns the entry by which the table of {@code sink} keeps log order without a sequencer. */
+  public static String formatSequencerExemption(String sink) {
+    return sink + ":log_order";
+  }
+
+  /** Returns whether {@code sink} has the entry {@link #formatSequencerExemption}. */
+  public boolean hasSequencerExemption(String sink) {
+    return millisecondNames.contains(formatSequencerExemption(sink));
   }
 
   /** Returns whether the casts of the source or component {@code owner} check their precision. */

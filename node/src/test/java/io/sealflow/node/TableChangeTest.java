@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.analyzer.TableAnalysis.LastRecord;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
@@ -237,7 +238,10 @@ class TableChangeTest {
 
   /** The sink {@code largest} makes the controllers switch the rules. */
   @ParameterizedTest
-  @CsvSource({"Asia/Shanghai, updates, 1", "America/Sao_Paulo, '{stream: largest, key: [card]}', 2"})
+  @CsvSource({
+    "Asia/Shanghai, updates, 1",
+    "America/Sao_Paulo, '{stream: largest, key: [card]}', 2"
+  })
   void pastClockChangesDoNotStopADeployedDuration(String zone, String sink, int expectedVersion) {
     deployWithoutRuleUpgrade(createWeeklyBundle(RuleVersion.V4, zone, sink, null));
     sendUpdate(1, WEEK_START_MILLIS, 100);
@@ -256,6 +260,38 @@ class TableChangeTest {
         .hasMessageContaining("UNEVEN_WINDOW");
   }
 
+  /** The sink {@code largest} makes the controllers switch the rules. */
+  @Test
+  void deployedTableNeedsNoSequencerAfterTheSwitch() {
+    String sinks = declareKey("revisions") + ", " + declareKey("largest");
+    deployWithoutRuleUpgrade(createBundle(RuleVersion.V4, SAME_TIME, sinks));
+    sendUpdate(1, HOUR, 2);
+    runRuleUpgrade();
+    sendUpdate(1, 2 * HOUR, 1);
+    waitFor(producer.seal(3 * HOUR));
+
+    var status = waitFor(replacements.getStatus());
+    Bundle running = waitFor(admin.downloadBundle(status.deployment()));
+    assertThat(status.getVersions().getActive().number()).isEqualTo(2);
+    assertThat(lookUpRevision("revisions", 1)).isEqualTo(1L);
+    assertThat(hasSequencedTable(running)).isFalse();
+
+    String text = PIPELINE.formatted(SAME_TIME, sinks + ", timed");
+    Set<String> names = Bundles.findExemptions(running);
+    Bundle edited =
+        Bundles.create(
+            new PipelineFiles("pipeline.yaml", text, Map.of(), RuleVersion.CURRENT, names),
+            List.of(),
+            Map.of());
+    assertThat(hasSequencedTable(checkChange(edited).change().bundle())).isFalse();
+    assertThat(hasSequencedTable(createBundle(RuleVersion.CURRENT, SAME_TIME, sinks))).isTrue();
+  }
+
+  private static boolean hasSequencedTable(Bundle bundle) {
+    return Bundles.analyze(bundle).tables().stream()
+        .anyMatch(table -> table.lastRecord() == LastRecord.ORDER);
+  }
+
   @Test
   void recurringClockChangesRefuseADeployedDuration() {
     Bundle running = createWeeklyBundle(RuleVersion.V4, "Europe/London", "updates", null);
@@ -266,7 +302,7 @@ class TableChangeTest {
 
   private static Bundle createWeeklyBundle(
       RuleVersion rules, String zone, String sinks, @Nullable Bundle running) {
-    Set<String> names = running == null ? Set.of() : Bundles.findTransitionExemptions(running);
+    Set<String> names = running == null ? Set.of() : Bundles.findExemptions(running);
     String text = WEEKLY_PIPELINE.formatted(zone, sinks);
     return Bundles.create(
         new PipelineFiles("pipeline.yaml", text, Map.of(), rules, names), List.of(), Map.of());

@@ -4,6 +4,7 @@ import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.Diagnostic;
 import io.sealflow.model.Pipeline;
@@ -32,7 +33,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 
 /**
  * Builds and plans bundles. Custom classes are configured here, so that the nodes that store logs
@@ -48,15 +48,20 @@ public final class Bundles {
     return load(pipelineFile, jars, options, Set.of());
   }
 
-  /** Loads a replacement, with the {@link #findTransitionExemptions} of the running bundle. */
-  public static Bundle load(Path pipelineFile, List<Path> jars, Map<String, String> options, Set<String> exemptions)
+  /** Loads a replacement, with the {@link #findExemptions} of the running bundle. */
+  public static Bundle load(
+      Path pipelineFile, List<Path> jars, Map<String, String> options, Set<String> exemptions)
       throws IOException {
     List<byte[]> jarContents = new ArrayList<>();
     for (Path jar : jars) {
       jarContents.add(Files.readAllBytes(jar));
     }
     PipelineFiles files = PipelineLoader.readFiles(pipelineFile);
-    return create(new PipelineFiles(files.fileName(), files.text(), files.tables(), files.rules(), exemptions), jarContents, options);
+    return create(
+        new PipelineFiles(
+            files.fileName(), files.text(), files.tables(), files.rules(), exemptions),
+        jarContents,
+        options);
   }
 
   /** Returns the bundle of a pipeline without lookup tables and jars. */
@@ -103,7 +108,8 @@ public final class Bundles {
     requireCompatibleLibraries(analysis.pipeline(), classLoader);
     Map<String, String> allOptions = new TreeMap<>(options);
     if (!files.millisecondNames().isEmpty()) {
-      allOptions.put(StoredPlans.MILLISECOND_NAMES, String.join(",", new TreeSet<>(files.millisecondNames())));
+      allOptions.put(
+          StoredPlans.MILLISECOND_NAMES, String.join(",", new TreeSet<>(files.millisecondNames())));
     }
     OperatorCatalog catalog = new OperatorCatalog(classLoader, Map.of());
     allOptions.putAll(catalog.describeCustomReads(analysis.pipeline().components()));
@@ -135,7 +141,7 @@ public final class Bundles {
     Bundle exempted = bundle;
     if (bundle.plan() != null && rules.isAtLeast(RuleVersion.V5)) {
       Set<String> names = new TreeSet<>(StoredPlans.readMillisecondNames(bundle));
-      if (names.addAll(findTransitionExemptions(bundle))) {
+      if (names.addAll(findExemptions(bundle))) {
         exempted = StoredPlans.withMillisecondNames(bundle, names);
       }
     }
@@ -146,10 +152,11 @@ public final class Bundles {
   }
 
   /**
-   * Returns the {@link TimestampDefaults#formatTransitionExemption} of each component of the planned
-   * {@code bundle} whose duration over local windows was deployed before the rules V5 checked it.
+   * Returns the entries of {@link TimestampDefaults#millisecondNames} that let a successor of the
+   * planned {@code bundle} continue what was deployed before the rules V5: durations over local
+   * windows, and tables without a sequencer.
    */
-  public static Set<String> findTransitionExemptions(Bundle bundle) {
+  public static Set<String> findExemptions(Bundle bundle) {
     Pipeline pipeline;
     try {
       pipeline = loadByCurrentRules(bundle, ComponentJars.createClassLoader(bundle.jars()));
@@ -157,13 +164,21 @@ public final class Bundles {
       // The replacement that corrects this file must remain possible.
       return Set.of();
     }
-    return pipeline.zones().isEmpty()
-        ? Set.of()
-        : Analyzer.analyze(pipeline).diagnostics().stream()
-            .filter(diagnostic -> diagnostic.code().equals("UNEVEN_WINDOW"))
-            .map(diagnostic -> Objects.requireNonNull(diagnostic.component()))
-            .map(TimestampDefaults::formatTransitionExemption)
-            .collect(Collectors.toSet());
+    Set<String> names = new TreeSet<>(pipeline.formatExemptions());
+    if (!StoredPlans.readRules(bundle).isAtLeast(RuleVersion.V5)) {
+      Analysis analysis = Analyzer.analyze(pipeline);
+      analysis.diagnostics().stream()
+          .filter(diagnostic -> diagnostic.code().equals("UNEVEN_WINDOW"))
+          .map(diagnostic -> Objects.requireNonNull(diagnostic.component()))
+          .forEach(name -> names.add(TimestampDefaults.formatTransitionExemption(name)));
+      analysis.tables().stream()
+          .filter(
+              table ->
+                  table.lastRecord() == TableAnalysis.LastRecord.ORDER
+                      && table.logComponent() != null)
+          .forEach(table -> names.add(TimestampDefaults.formatSequencerExemption(table.sink())));
+    }
+    return names;
   }
 
   private static Pipeline loadByCurrentRules(Bundle bundle, ClassLoader classLoader) {

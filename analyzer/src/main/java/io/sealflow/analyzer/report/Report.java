@@ -85,7 +85,10 @@ public final class Report {
                   .formatted(key, table.logComponent());
           case SEALED_TIME ->
               "none. The last record per %s is by the sealed time `%s`, and then by %s."
-                  .formatted(key, table.timeField(), table.logComponent() == null ? "the other fields" : "log order");
+                  .formatted(
+                      key,
+                      table.timeField(),
+                      table.logComponent() == null ? "the other fields" : "log order");
           case ORDER ->
               "order per %s. No computed log holds the key in a fixed order and the records have no sealed time, so replicas would disagree on the last one."
                   .formatted(key);

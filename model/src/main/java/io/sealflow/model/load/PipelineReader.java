@@ -85,7 +85,14 @@ final class PipelineReader {
             .toList(),
         values.parser().getZoneReader().getZones(),
         rules,
-        components.stream().map(Component::getName).filter(values.timestamps()::hasTransitionExemption).toList());
+        components.stream()
+            .map(Component::getName)
+            .filter(values.timestamps()::hasTransitionExemption)
+            .toList(),
+        sinks.stream()
+            .map(Sink::stream)
+            .filter(values.timestamps()::hasSequencerExemption)
+            .toList());
   }
 
   /** Returns {@code sink} with its key. {@code schema} is null if the stream has an error. */

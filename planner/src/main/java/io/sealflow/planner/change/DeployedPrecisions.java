@@ -50,9 +50,7 @@ public final class DeployedPrecisions {
           .filter(name -> owners.contains(name) && !deployed.hasCheckedCasts(name))
           .map(TimestampDefaults::formatUncheckedCastsName)
           .forEach(names::add);
-      StoredPlans.read(bundle).graph().getPipeline().transitionExemptComponents().stream()
-          .map(TimestampDefaults::formatTransitionExemption)
-          .forEach(names::add);
+      names.addAll(StoredPlans.read(bundle).graph().getPipeline().formatExemptions());
     }
     return names.equals(StoredPlans.readMillisecondNames(bundle))
         ? bundle

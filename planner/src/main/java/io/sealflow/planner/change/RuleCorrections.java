@@ -72,6 +72,8 @@ public final class RuleCorrections {
     if (!pipeline.rules().isAtLeast(RuleVersion.V5)) {
       earlier.analysis().tables().stream()
           .filter(table -> dependsOnSteps(earlier.analysis(), table))
+          .filter(
+              table -> !after.graph().getPipeline().sequencerExemptSinks().contains(table.sink()))
           .filter(table -> !selectsByArrival(after.topology(), table.sink()))
           .forEach(table -> names.add(table.sink()));
       getTasks(after)

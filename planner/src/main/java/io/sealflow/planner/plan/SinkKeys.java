@@ -22,7 +22,13 @@ public final class SinkKeys {
       shardCopies = table.key().stream().map(List::of).toList();
     } else {
       LogOrder logs = LogOrder.find(analysis, sink);
-      shardCopies = logs == null ? null : logs.shardCopies();
+      // A table by sealed time lets the log break ties whenever these fields hold its key.
+      boolean hasUnorderedTies =
+          logs != null
+              && !logs.ordersTies()
+              && table != null
+              && table.lastRecord() == TableAnalysis.LastRecord.SEALED_TIME;
+      shardCopies = logs == null || hasUnorderedTies ? null : logs.shardCopies();
     }
     StreamAnalysis stream = analysis.getStream(sink);
     String timeField = stream.findFinestTimeField();

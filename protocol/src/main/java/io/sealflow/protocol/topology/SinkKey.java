@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param fields the names of the key fields
  * @param timeField the sealed time of a record, or null if no timed seal covers the sink
  * @param selectsByTime whether the last record is that with the greatest sealed time, and then the
- *     last in the log if {@link Sink#holdsKey}, or else the greatest fields. Otherwise one log holds each key, and its order decides
+ *     last in the log if {@link Sink#holdsKey}, or else the greatest fields. Otherwise one log
+ *     holds each key, and its order decides
  * @param seals a key is complete before the least of their times; empty without {@code timeField}
  */
 public record SinkKey(
