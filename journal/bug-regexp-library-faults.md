@@ -19,7 +19,7 @@ An independent test found that the rewritten pattern named another aggregate, so
 ## A range hung the analysis
 
 `regexp-case-folded-range-hangs-analyze`: RE2/J follows a letter's case variants until it returns to the first. A search over all code points on JDK 25 found nine for which it never does, U+1C80 to U+1C88.
-A pattern that ignores their case is refused, with the remedy. Splitting the range instead would need another rewriting for negated classes.
+A pattern that ignores their case is refused, with the remedy. An independent test found that the first scan took `[\p{L}-’]` for a range, and refused it also in deployments of 0.4.0, whose nodes then exited. No range starts at a class now, and only the rules V5 check. Splitting the range instead would need another rewriting for negated classes.
 
 ## One event ended all ingest nodes
 

@@ -38,7 +38,7 @@ final class PatternCalls {
     boolean isExtract = function == ScalarFunction.REGEXP_EXTRACT;
     call.checkCount(2, isExtract ? 3 : 2);
     Expression text = call.getArgument(0, FieldType.STRING);
-    int groupCount = compileRegexp(call).groupCount();
+    int groupCount = compileRegexp(call, rules).groupCount();
     Literal pattern = createPatternLiteral(call, rules);
     if (!isExtract) {
       return new Call(function, List.of(text, pattern), FieldType.BOOL);
@@ -57,7 +57,7 @@ final class PatternCalls {
   static Expression resolveRegexpReplace(FunctionCall call, RuleVersion rules) {
     call.checkCount(3, 3);
     Expression text = call.getArgument(0, FieldType.STRING);
-    String replacement = readReplacement(call, compileRegexp(call).groupCount());
+    String replacement = readReplacement(call, compileRegexp(call, rules).groupCount());
     return new Call(
         ScalarFunction.REGEXP_REPLACE,
         List.of(
@@ -117,7 +117,7 @@ final class PatternCalls {
         isPart ? FieldType.INT64 : FieldType.STRING);
   }
 
-  private static Pattern compileRegexp(FunctionCall call) {
+  private static Pattern compileRegexp(FunctionCall call, RuleVersion rules) {
     String pattern = requireText(call, 1);
     if (pattern.length() > MAX_REGEXP_LENGTH) {
       throw createException(call, "pattern", "exceeds " + MAX_REGEXP_LENGTH + " characters");
@@ -128,7 +128,8 @@ final class PatternCalls {
           "pattern",
           "has nested counts whose product exceeds " + MAX_NESTED_REPETITION_COUNT);
     }
-    if (RegexpCaseFolding.foldsUnfoldableLetter(pattern)) {
+    // A pattern that earlier rules have deployed has compiled.
+    if (rules.isAtLeast(RuleVersion.V5) && RegexpCaseFolding.foldsUnfoldableLetter(pattern)) {
       throw createException(
           call,
           "pattern",

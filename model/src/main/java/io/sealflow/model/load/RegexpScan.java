@@ -15,7 +15,9 @@ final class RegexpScan {
       Pattern.compile("\\\\(?:x\\{0*([0-9a-fA-F]{1,6})}|x([0-9a-fA-F]{2})|([0-7]{1,3}))");
   private static final Pattern CLASS_ESCAPE =
       Pattern.compile("\\\\(?:[pP]\\{[^}]*}|[pP]?[a-zA-Z])");
-  private static final Pattern POSIX_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]");
+
+  /** A member of a bracket expression that starts no range. */
+  private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]|\\\\(?:[dDsSwW]|[pP]\\{[^}]*}|[pP][a-zA-Z])");
 
   /** Stands for an escape that is no single letter, such as {@code \d} or {@code \n}. */
   private static final int OTHER_CHARACTER = 0;
@@ -95,9 +97,10 @@ final class RegexpScan {
     skipText("^");
     // A bracket that comes first is a member.
     while (index < pattern.length() && (ranges.isEmpty() || !skipText("]"))) {
-      int first = skipMatch(createMatcher(POSIX_CLASS)) ? OTHER_CHARACTER : readCharacter();
+      boolean isClass = skipMatch(createMatcher(NAMED_CLASS));
+      int first = isClass ? OTHER_CHARACTER : readCharacter();
       boolean isRange =
-          index + 1 < pattern.length() && !pattern.startsWith("-]", index) && skipText("-");
+          !isClass && index + 1 < pattern.length() && !pattern.startsWith("-]", index) && skipText("-");
       ranges.add(new Range(first, isRange ? readCharacter() : first));
     }
     return ranges;

@@ -66,6 +66,7 @@ class RegexpCaseFoldingTest {
         "(?i)a(?-i:[\\x{80}-\\x{FFFF}])",
         "((?i)a)[\\x{1C80}]",
         "(?i)[\\x00-\\x{10FFFF}]",
+        "(?i)[\\p{L}-’ ][\\w-→][[:alpha:]-→]",
         "(?i)[^a-z]\\p{Cyrillic}\\pL\\W"
       })
   void acceptedPatternCompiles(String pattern) {
