@@ -61,6 +61,15 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean isStopped(LogId log) {
+    boolean isStopped = false;
+    for (CommittedLogs role : roles) {
+      isStopped |= role.isStopped(log);
+    }
+    return isStopped && isRegistered;
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     boolean isRecovering = !isRegistered;
     for (CommittedLogs role : roles) {

@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SinkTable;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
@@ -68,6 +69,22 @@ class PoisonChangeTest extends PoisonFixture {
 
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(readColumn("subject.out", "id")).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
+  void tableAnswersWhileAShardOfItsSinkIsStopped(Placement placement) {
+    pipelineTemplate =
+        PIPELINE.replace("sinks: [subject.out,", "sinks: [{stream: subject.out, key: [id]},");
+    stopShard(placement);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      simulation.runFor(Duration.ofSeconds(10));
+      SinkTable table = await(client.openTable("subject.out"));
+      assertThat(await(table.lookUpKey(1L)).isPresent()).isTrue();
+      assertThat(await(table.lookUpKey(POISON_ID)).isPresent()).isFalse();
+      restartNodes();
+    }
   }
 
   private void stopShard(Placement placement) {

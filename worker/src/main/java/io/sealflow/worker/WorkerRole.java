@@ -162,6 +162,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   @Override
+  public boolean isStopped(LogId log) {
+    return resources.computedLogs().isStopped(log);
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     if (log.group().kind() != LogGroup.Kind.OUTPUT || log.group().index() < 0) {
       return false;

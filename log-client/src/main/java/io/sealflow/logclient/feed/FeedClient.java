@@ -163,7 +163,12 @@ public final class FeedClient implements Feeds {
 
   @Override
   public EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds) {
-    return endQueries.startQuery(createId(), group, onEnds);
+    return endQueries.startQuery(createId(), group, false, onEnds);
+  }
+
+  @Override
+  public EventLoop.Timer queryEndsIncludingStopped(LogGroup group, Consumer<long[]> onEnds) {
+    return endQueries.startQuery(createId(), group, true, onEnds);
   }
 
   @Override

@@ -76,6 +76,9 @@ public interface Feeds {
    */
   EventLoop.Timer queryEnds(LogGroup group, Consumer<long[]> onEnds);
 
+  /** As {@link #queryEnds}, but replicas that have stopped with an alarm report too. */
+  EventLoop.Timer queryEndsIncludingStopped(LogGroup group, Consumer<long[]> onEnds);
+
   /** Returns an epoch that no received entry of {@code log} exceeds. */
   long getReceivedEpoch(LogId log);
 

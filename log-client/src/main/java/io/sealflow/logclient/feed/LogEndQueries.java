@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -39,7 +40,10 @@ final class LogEndQueries {
 
   /** {@code reports} is indexed by log index and node id. */
   private record Query(
-      LogGroup group, List<Map<Integer, Report>> reports, Consumer<long[]> onEnds) {}
+      LogGroup group,
+      boolean includesStopped,
+      List<Map<Integer, Report>> reports,
+      Consumer<long[]> onEnds) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -53,8 +57,9 @@ final class LogEndQueries {
     network.setHandler(LogEnds.class, this::handleReply);
   }
 
-  EventLoop.Timer startQuery(long queryId, LogGroup group, Consumer<long[]> onEnds) {
-    queries.put(queryId, new Query(group, new ArrayList<>(), onEnds));
+  EventLoop.Timer startQuery(
+      long queryId, LogGroup group, boolean includesStopped, Consumer<long[]> onEnds) {
+    queries.put(queryId, new Query(group, includesStopped, new ArrayList<>(), onEnds));
     sendRequests(queryId, MIN_RETRY_DELAY);
     return () -> queries.remove(queryId);
   }
@@ -105,9 +110,13 @@ final class LogEndQueries {
         || locator.getLogCount(query.group) != query.reports.size()) {
       return;
     }
+    long[] endOffsets =
+        query.includesStopped
+            ? Objects.requireNonNullElse(reply.stoppedEndOffsets(), reply.endOffsets())
+            : reply.endOffsets();
     for (int logIndex = 0; logIndex < query.reports.size(); logIndex++) {
-      if (reply.endOffsets()[logIndex] != FeedMessages.UNAVAILABLE) {
-        Report report = new Report(reply.endOffsets()[logIndex], reply.storedOffsets()[logIndex]);
+      if (endOffsets[logIndex] != FeedMessages.UNAVAILABLE) {
+        Report report = new Report(endOffsets[logIndex], reply.storedOffsets()[logIndex]);
         query.reports.get(logIndex).merge(peer.getNodeId(), report, Report::mergeWith);
       }
     }

@@ -17,7 +17,8 @@ final class RegexpScan {
       Pattern.compile("\\\\(?:[pP]\\{[^}]*}|[pP]?[a-zA-Z])");
 
   /** A member of a bracket expression that starts no range. */
-  private static final Pattern NAMED_CLASS = Pattern.compile("\\[:\\^?[a-z]+:]|\\\\(?:[dDsSwW]|[pP]\\{[^}]*}|[pP][a-zA-Z])");
+  private static final Pattern NAMED_CLASS =
+      Pattern.compile("\\[:\\^?[a-z]+:]|\\\\(?:[dDsSwW]|[pP]\\{[^}]*}|[pP][a-zA-Z])");
 
   /** Stands for an escape that is no single letter, such as {@code \d} or {@code \n}. */
   private static final int OTHER_CHARACTER = 0;
@@ -100,7 +101,10 @@ final class RegexpScan {
       boolean isClass = skipMatch(createMatcher(NAMED_CLASS));
       int first = isClass ? OTHER_CHARACTER : readCharacter();
       boolean isRange =
-          !isClass && index + 1 < pattern.length() && !pattern.startsWith("-]", index) && skipText("-");
+          !isClass
+              && index + 1 < pattern.length()
+              && !pattern.startsWith("-]", index)
+              && skipText("-");
       ranges.add(new Range(first, isRange ? readCharacter() : first));
     }
     return ranges;

@@ -9,6 +9,7 @@ import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal.Role;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feed protocol. A stream is the part of a subscription that one server serves. Its chunks are
@@ -168,7 +169,14 @@ public final class FeedMessages implements MessageCatalog {
   /**
    * By log index, the committed end, or {@link #UNAVAILABLE} unless the server must know it, and
    * the end of the entries that the server may have acknowledged.
+   *
+   * @param stoppedEndOffsets null, or {@code endOffsets} with the ends of stopped replicas too
    */
   @MessageType(id = 307)
-  public record LogEnds(long queryId, long[] endOffsets, long[] storedOffsets) implements Message {}
+  public record LogEnds(
+      long queryId,
+      long[] endOffsets,
+      long[] storedOffsets,
+      @SinceRevision(value = 5, isOptional = true) long @Nullable [] stoppedEndOffsets)
+      implements Message {}
 }

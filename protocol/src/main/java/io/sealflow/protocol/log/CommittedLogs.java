@@ -33,6 +33,13 @@ public interface CommittedLogs {
   boolean isRecovering(LogId log);
 
   /**
+   * Returns whether {@link #isRecovering} holds only because the replica of the log has stopped.
+   */
+  default boolean isStopped(LogId log) {
+    return false;
+  }
+
+  /**
    * Calls {@code listener} with a log whose committed offset has advanced. It must only take note.
    */
   default void addCommitListener(Consumer<LogId> listener) {}

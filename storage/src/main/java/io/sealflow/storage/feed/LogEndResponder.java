@@ -37,10 +37,17 @@ final class LogEndResponder {
             [group.kind() == LogGroup.Kind.CUTS || isActiveOutput(group)
                 ? locator.getLogCount(group)
                 : 0];
-    Arrays.setAll(endOffsets, logIndex -> getEndOffset(group.getLog(logIndex)));
+    Arrays.setAll(endOffsets, logIndex -> getEndOffset(group.getLog(logIndex), false));
+    long[] stoppedEndOffsets = new long[endOffsets.length];
+    Arrays.setAll(stoppedEndOffsets, logIndex -> getEndOffset(group.getLog(logIndex), true));
     long[] storedOffsets = new long[endOffsets.length];
     Arrays.setAll(storedOffsets, logIndex -> logs.getStoredOffset(group.getLog(logIndex)));
-    reader.send(new LogEnds(query.queryId(), endOffsets, storedOffsets));
+    reader.send(
+        new LogEnds(
+            query.queryId(),
+            endOffsets,
+            storedOffsets,
+            Arrays.equals(endOffsets, stoppedEndOffsets) ? null : stoppedEndOffsets));
   }
 
   /**
@@ -56,8 +63,9 @@ final class LogEndResponder {
         && (replacement == null || replacement.phase() != Replacement.Phase.CHECKPOINTING);
   }
 
-  private long getEndOffset(LogId log) {
-    return locator.getLastReplicaNodes(log).contains(nodeId) && !logs.isRecovering(log)
+  private long getEndOffset(LogId log, boolean includesStopped) {
+    return locator.getLastReplicaNodes(log).contains(nodeId)
+            && (!logs.isRecovering(log) || (includesStopped && logs.isStopped(log)))
         ? logs.getCommittedOffset(log)
         : FeedMessages.UNAVAILABLE;
   }

@@ -231,6 +231,10 @@ final class ComputedLog implements OutputLog {
     return isStopped || !hasRecovered;
   }
 
+  boolean isStoppedAfterRecovery() {
+    return isRecovering() && hasRecovered;
+  }
+
   /** States that no entry beyond the start has ever been committed. */
   void markRecovered() {
     hasRecovered = true;

@@ -136,6 +136,12 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean isStopped(LogId log) {
+    ComputedLog computed = logs.get(log);
+    return computed != null && computed.isStoppedAfterRecovery();
+  }
+
+  @Override
   public void addCommitListener(Consumer<LogId> listener) {
     commitListener = commitListener.andThen(listener);
   }

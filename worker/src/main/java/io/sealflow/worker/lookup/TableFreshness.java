@@ -63,7 +63,7 @@ final class TableFreshness {
       endQueries.add(
           context
               .feeds()
-              .queryEnds(
+              .queryEndsIncludingStopped(
                   new LogGroup(LogGroup.Kind.OUTPUT, output),
                   offsets -> {
                     ends.put(output, offsets);
