@@ -53,7 +53,10 @@ class LegacyBundlesTest {
     Stream.of(plan.topology().stages(), plan.topology().feeds(), plan.feeds())
         .flatMap(List::stream)
         // The release had no prompt stages.
-        .forEach(element -> lines.add(element.toString().replace(", isPrompt=false", "")));
+        .forEach(
+            element ->
+                lines.add(
+                    element.toString().replace(", isPrompt=false, hasAlignedSeals=false", "")));
     for (Output output : plan.topology().outputs()) {
       lines.add(output.name() + " " + output.marksSteps() + " " + output.schema().fields());
     }

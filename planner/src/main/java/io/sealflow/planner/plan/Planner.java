@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -264,7 +263,8 @@ public final class Planner {
     }
     List<Shuffle> shuffles =
         new ShufflePlanner(graph, catalog, group, options.combines()).planShuffles();
-    List<Integer> stepSources = addFeeds(group.tasks(), shuffles);
+    List<SealTerm> awaitedTerms = addFeeds(group.tasks(), shuffles);
+    List<Integer> stepSources = getSourceIndexes(awaitedTerms);
     Speculations speculations =
         new SpeculationPlanner(catalog, group.tasks()).planSpeculations(shuffles);
     stagePlans.add(
@@ -278,12 +278,24 @@ public final class Planner {
             group.tasks().stream().map(Task::getName).toList(),
             IntStream.range(firstFeed, feeds.size()).boxed().toList(),
             IntStream.range(firstOutput, outputs.size()).boxed().toList(),
-            stepSources));
+            stepSources,
+            false,
+            pipeline.rules().isAtLeast(RuleVersion.V5)
+                && stepSources.size() > 1
+                && awaitedTerms.stream().noneMatch(SealTerm::isShifted)));
   }
 
-  /** Adds a feed for each origin of each shuffle; returns the sources whose steps are awaited. */
-  private List<Integer> addFeeds(List<Task> stageTasks, List<Shuffle> shuffles) {
-    Set<Integer> stepSources = new TreeSet<>();
+  private List<Integer> getSourceIndexes(List<SealTerm> terms) {
+    return terms.stream()
+        .map(term -> getLogGroup(term.source()).index())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Adds a feed for each origin of each shuffle; returns the terms that the stage awaits. */
+  private List<SealTerm> addFeeds(List<Task> stageTasks, List<Shuffle> shuffles) {
+    List<SealTerm> awaitedTerms = new ArrayList<>();
     for (int index = 0; index < shuffles.size(); index++) {
       List<Shuffle.Port> ports = shuffles.get(index).getPorts();
       Shuffle.Port first = ports.getFirst();
@@ -294,11 +306,11 @@ public final class Planner {
       for (String origin : graph.getStreams().getOrigins(stream)) {
         feeds.add(new PendingFeed(new Plan.FeedPlan(origin, index), stages.size(), awaited));
       }
-      for (SealTerm term : awaited ? graph.getTerms(stream) : List.<SealTerm>of()) {
-        stepSources.add(getLogGroup(term.source()).index());
+      if (awaited) {
+        awaitedTerms.addAll(graph.getTerms(stream));
       }
     }
-    return List.copyOf(stepSources);
+    return awaitedTerms;
   }
 
   /** Adds the log of {@code origin}, if it is read, and those of the sinks computed from it. */

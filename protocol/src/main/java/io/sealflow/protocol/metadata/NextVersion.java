@@ -170,7 +170,8 @@ public record NextVersion(Topology topology, PipelineVersion version) {
         toIds(stage.feeds(), version.feeds()),
         toIds(stage.outputs(), version.outputs()),
         stage.stepSources().stream().map(version.sources()::get).toList(),
-        stage.isPrompt());
+        stage.isPrompt(),
+        stage.hasAlignedSeals());
   }
 
   private static Feed translateFeed(Feed feed, PipelineVersion version) {

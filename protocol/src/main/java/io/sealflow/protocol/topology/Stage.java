@@ -13,6 +13,8 @@ import java.util.List;
  * @param stepSources the sources whose seal steps the stage needs; if empty it reads no steps
  * @param isPrompt whether seals that are less than a second apart can release its output, or that
  *     of a stage that awaits it. It then also applies {@link SealStep#isMinor minor} steps
+ * @param hasAlignedSeals whether it awaits several sources and shifts the time of none, so that the
+ *     one with the least closed time is the one that its rows wait for
  */
 public record Stage(
     String name,
@@ -22,7 +24,8 @@ public record Stage(
     List<Integer> feeds,
     List<Integer> outputs,
     List<Integer> stepSources,
-    @SinceRevision(4) boolean isPrompt) {
+    @SinceRevision(4) boolean isPrompt,
+    @SinceRevision(5) boolean hasAlignedSeals) {
   public static final int MAX_SHARD_COUNT = 4096;
 
   public Stage(
@@ -33,15 +36,17 @@ public record Stage(
       List<Integer> feeds,
       List<Integer> outputs,
       List<Integer> stepSources) {
-    this(name, mode, shardCount, components, feeds, outputs, stepSources, false);
+    this(name, mode, shardCount, components, feeds, outputs, stepSources, false, false);
   }
 
   public Stage toPrompt() {
-    return new Stage(name, mode, shardCount, components, feeds, outputs, stepSources, true);
+    return new Stage(
+        name, mode, shardCount, components, feeds, outputs, stepSources, true, hasAlignedSeals);
   }
 
   public Stage withShardCount(int count) {
-    return new Stage(name, mode, count, components, feeds, outputs, stepSources, isPrompt);
+    return new Stage(
+        name, mode, count, components, feeds, outputs, stepSources, isPrompt, hasAlignedSeals);
   }
 
   /** Returns whether {@code shard} reads log {@code logIndex} of the origins of the feeds. */

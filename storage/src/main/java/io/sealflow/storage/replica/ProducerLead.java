@@ -6,12 +6,13 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.IdRange;
 import io.sealflow.protocol.topology.SealSpec;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
 
 /**
  * A producer leads if it has sealed a time that its source has not closed, or another source whose
- * seals the same stage awaits.
+ * seals the same stage awaits, if that stage {@link Stage#hasAlignedSeals has aligned seals}.
  */
 final class ProducerLead {
   private ProducerLead() {}
@@ -36,11 +37,13 @@ final class ProducerLead {
     IdRange stages = metadata.getVersions().getActive().stages();
     long minTime = Long.MAX_VALUE;
     for (int stage = stages.start(); stage < stages.end(); stage++) {
-      List<Integer> stepSources = topology.stages().get(stage).stepSources();
-      for (int other : stepSources.contains(source) ? stepSources : List.<Integer>of()) {
+      Stage reader = topology.stages().get(stage);
+      boolean isComparable = reader.hasAlignedSeals() && reader.stepSources().contains(source);
+      for (int other : isComparable ? reader.stepSources() : List.<Integer>of()) {
         SealSpec seal = topology.sources().get(other).seal();
         if (seal != null && seal.isTimed()) {
-          minTime = Math.min(minTime, metadata.getClosure(other).region().getMinTime());
+          // Seals of key ranges never advance the least time of a region.
+          minTime = Math.min(minTime, metadata.getClosure(other).region().getMaxTime());
         }
       }
     }
