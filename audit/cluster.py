@@ -61,6 +61,8 @@ class Node:
 
 @dataclass(frozen=True)
 class Layout:
+    """A key of node_counts is a role, or several roles of one node that are joined by hyphens."""
+
     node_counts: dict[str, int]
     settings: dict[str, str] = field(default_factory=dict)
     worker_heap: str = "1g"
@@ -70,6 +72,7 @@ class Layout:
 DEFAULT_LAYOUT = Layout({"controller": 3, "ingest": 4, "worker": 4, "sequencer": 2, "gateway": 1})
 # Without spare nodes, each ingest node holds every log and each worker every shard.
 MINIMAL_NODE_COUNTS = {"controller": 3, "ingest": 3, "worker": 3}
+COMBINED_NODE_COUNTS = {"controller-ingest-worker": 3}
 
 
 class Cluster:
@@ -85,7 +88,7 @@ class Cluster:
                 port = find_free_port(port + 2)
                 self.nodes.append(Node(f"{role}-{index + 1}", role, f"zone-{index % 3 + 1}", port))
         entries = [
-            {"id": index + 1, "name": node.name, "zone": node.zone, "port": node.port, "roles": [node.role]}
+            {"id": index + 1, "name": node.name, "zone": node.zone, "port": node.port, "roles": node.role.split("-")}
             for index, node in enumerate(self.nodes)
         ]
         (directory / "logs").mkdir(parents=True)
@@ -97,7 +100,7 @@ class Cluster:
         self._tls_context.load_cert_chain(directory / "credentials" / "admin.pem")
 
     def get_nodes(self, role: str) -> list[Node]:
-        return [node for node in self.nodes if node.role == role]
+        return [node for node in self.nodes if role in node.role.split("-")]
 
     def get_url(self, node: Node) -> str:
         return f"https://127.0.0.1:{node.port + 1}"
@@ -110,7 +113,7 @@ class Cluster:
 
     def start_nodes(self, nodes: list[Node], *options: str) -> None:
         for node in nodes:
-            heap = self._layout.worker_heap if node.role == "worker" else "1g"
+            heap = self._layout.worker_heap if node in self.get_nodes("worker") else "1g"
             environment = {**os.environ, "SEALFLOW_JAVA_OPTIONS": f"-Xmx{heap} -XX:ActiveProcessorCount=2"}
             with self.get_log_file(node).open("a") as log:
                 command = [str(self._product.launcher), "node", node.name, "--cluster", str(self.file), *options]

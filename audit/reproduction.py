@@ -10,9 +10,12 @@ import traceback
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Any
 
+from adapter import Adapter
 from cluster import Cluster, Layout
-from directed import Deployment
+from directed import COMMAND_TIMEOUT_SECONDS, Deployment
+from model import Json
 from product import AUDIT_DIRECTORY, Product
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -31,6 +34,20 @@ def build_release(commit: str) -> Product:
             subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
         release.run_command("--version")
     return release
+
+
+def deploy_pipeline(deployment: Deployment, text: str, *options: str) -> None:
+    """Writes text to pipeline.yaml in the deployment's directory, and deploys it."""
+    (deployment.directory / "pipeline.yaml").write_text(text)
+    deployment.run_command("deploy", "pipeline.yaml", *options).check_returncode()
+
+
+def call_client(client: Adapter, operation: str, **fields: Any) -> Json:
+    """Waits for the result of an operation of ClientAdapter, and raises if it is an error."""
+    result = client.start_call({"operation": operation, **fields}).result(COMMAND_TIMEOUT_SECONDS)
+    if "error" in result:
+        raise RuntimeError(f"{operation} failed: {result}")
+    return result
 
 
 def run_reproduction(check: Callable[[Deployment], bool], layout: Layout, release_commit: str | None = None) -> None:
