@@ -77,6 +77,12 @@ final class ProtoText {
   /** The declared messages come first, because a value names its type by their indexes. */
   private static DescriptorProto convertMessage(MessageElement element) {
     var message = DescriptorProto.newBuilder().setName(element.getName());
+    for (OptionElement option : element.getOptions()) {
+      // Registries also store a map as a repeated field of such an entry type.
+      if (option.getName().equals("map_entry")) {
+        message.getOptionsBuilder().setMapEntry(Boolean.parseBoolean(option.getValue().toString()));
+      }
+    }
     for (TypeElement type : element.getNestedTypes()) {
       if (type instanceof MessageElement nested) {
         message.addNestedType(convertMessage(nested));
