@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isInputImmutable whether a sequence number always stands for the same event, or for none
  * @param owner must match if the name is {@link AdminClient#reserveProducer reserved}
  * @param hasCreditTimeout whether {@code timeout} also limits a wait for disk space
+ * @param hasMemoryLimit whether unacknowledged events count toward the client's share of the heap
  */
 public record ProducerOptions(
     String source,
@@ -27,7 +28,8 @@ public record ProducerOptions(
     boolean hasSessionTimeout,
     boolean isInputImmutable,
     @Nullable String owner,
-    boolean hasCreditTimeout) {
+    boolean hasCreditTimeout,
+    boolean hasMemoryLimit) {
 
   /** What drives automatic seals. */
   public enum AutoSeal {
@@ -68,6 +70,7 @@ public record ProducerOptions(
         true,
         false,
         null,
+        true,
         true);
   }
 
@@ -110,6 +113,11 @@ public record ProducerOptions(
     return copyWith(copy -> copy.hasCreditTimeout = false);
   }
 
+  /** For connectors that bound their unacknowledged events themselves and must never block. */
+  public ProducerOptions withoutMemoryLimit() {
+    return copyWith(copy -> copy.hasMemoryLimit = false);
+  }
+
   private ProducerOptions copyWith(Consumer<Builder> change) {
     Builder copy = new Builder(this);
     change.accept(copy);
@@ -123,7 +131,8 @@ public record ProducerOptions(
         copy.hasSessionTimeout,
         copy.isInputImmutable,
         copy.owner,
-        copy.hasCreditTimeout);
+        copy.hasCreditTimeout,
+        copy.hasMemoryLimit);
   }
 
   private static final class Builder {
@@ -135,6 +144,7 @@ public record ProducerOptions(
     boolean isInputImmutable;
     @Nullable String owner;
     boolean hasCreditTimeout;
+    boolean hasMemoryLimit;
 
     Builder(ProducerOptions options) {
       autoSeal = options.autoSeal;
@@ -145,6 +155,7 @@ public record ProducerOptions(
       isInputImmutable = options.isInputImmutable;
       owner = options.owner;
       hasCreditTimeout = options.hasCreditTimeout;
+      hasMemoryLimit = options.hasMemoryLimit;
     }
   }
 }

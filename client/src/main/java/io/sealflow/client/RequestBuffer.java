@@ -67,7 +67,7 @@ final class RequestBuffer {
       BooleanSupplier isCallbackThread,
       Runnable onRequestsAvailable) {
     this.isCallbackThread = isCallbackThread;
-    this.memory = memory;
+    this.memory = options.hasMemoryLimit() ? memory : new BufferMemory(Long.MAX_VALUE);
     this.source = source;
     schema = source.schema();
     this.options = options;

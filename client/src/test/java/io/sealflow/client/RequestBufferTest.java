@@ -93,6 +93,14 @@ class RequestBufferTest {
   }
 
   @Test
+  void producerWithoutMemoryLimitIsLimitedOnlyByItsEventCount() {
+    ProducerOptions options = ProducerOptions.of("source", "name").withMaxBufferedEvents(1000);
+
+    assertThat(fillBuffer(createBuffer(options.withoutMemoryLimit()), true)).isEqualTo(1000);
+    assertThat(fillBuffer(createBuffer(options), true)).isBetween(2, MEMORY_BYTES / TEXT.length());
+  }
+
+  @Test
   void blockedSendContinuesWhenAnotherProducerReleasesMemory() {
     buffer.addRow(0, List.of("x".repeat(MEMORY_BYTES)));
     RequestBuffer other = createBuffer(8);
@@ -127,9 +135,13 @@ class RequestBufferTest {
   }
 
   private RequestBuffer createBuffer(int maxEventCount) {
+    return createBuffer(ProducerOptions.of("source", "name").withMaxBufferedEvents(maxEventCount));
+  }
+
+  private RequestBuffer createBuffer(ProducerOptions options) {
     return new RequestBuffer(
         new Source("source", SCHEMA, null, List.of(), Source.NO_TIMEOUT, Map.of(), 0),
-        ProducerOptions.of("source", "name").withMaxBufferedEvents(maxEventCount),
+        options,
         0,
         memory,
         () -> false,

@@ -269,6 +269,7 @@ public final class KafkaImporter {
               .apply(partition.partition())
               .withImmutableInput()
               .withoutCreditTimeout()
+              .withoutMemoryLimit()
               .withOwner(getOwner(topic));
       opened.put(
           partition,
