@@ -533,6 +533,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [One call of an engine in a step or a cut kept all its output in the heap](bug-unbounded-computed-output.md)
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Unmatched rows of many shards ended all workers](bug-unmatched-rows-of-many-shards.md)
+- [Output that needs no seal stopped at half of the disk](bug-unsealed-output-stops-at-half-disk.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
 - [Window state was counted by objects, not by bytes](bug-window-state-estimate.md)
 

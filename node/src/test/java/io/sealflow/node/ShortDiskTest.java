@@ -218,6 +218,33 @@ class ShortDiskTest {
     verifyTotals();
   }
 
+  @Test
+  void outputThatNeedsNoSealContinuesBeyondHalfOfTheDisk() {
+    int batchCount = 850;
+    startSimulation(1);
+    cluster =
+        new SmallDiskCluster(
+            simulation, Layout.SEPARATE_DISKS, 8 * RESERVE_BYTES, RESERVE_BYTES, JOURNAL);
+    cluster.deployPipeline(
+        SOURCE.formatted("second", 1)
+            + """
+            components:
+              holds: {type: threshold, input: events, by: [key, day], when: count(*) >= 200}
+              counts: {type: map, input: holds, select: {n: "1"}}
+            sinks: [counts]
+            """,
+        1);
+    openSenders(1, simulation.addClient());
+    Producer producer = senders.getFirst().producer;
+
+    for (int index = 0; index < batchCount; index++) {
+      cluster.waitFor(producer.sendBatch(createBatch(0, 1L << 40)));
+    }
+    cluster.waitFor(producer.sendBatch(createBatch(0, 1)));
+
+    assertThat(cluster.sumCounts("counts")).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"ONE_NODE", "SEVERAL_NODES"})
   void stateThatOutgrowsTheDisksStopsNoNodeAndContinuesOnLargerOnes(Layout layout) {

@@ -354,7 +354,7 @@ public final class UnorderedDriver implements InputDriver {
     return !diskSpace.hasSpareSpace()
         && context.readsSteps()
         && getReceivedBytes() >= admittedBytesEnd
-        && (hasLargeWindows || hasSpilledRows.getAsBoolean());
+        && ((isSealed && hasLargeWindows) || hasSpilledRows.getAsBoolean());
   }
 
   private boolean isSealBlocked() {
