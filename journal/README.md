@@ -600,4 +600,5 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [The status used the cluster file of the leader's start](bug-stale-cluster-file.md)
 - [A leader with a stalled disk stopped all seal steps](bug-stalled-leader-disk.md)
 - [`cluster stop` signalled an unrelated process](bug-stop-in-other-namespace.md)
+- [A component added to a timeline made disks look foreign](bug-timeline-equality.md)
 - [Unordered outputs delivered rows that one replica had computed](bug-unconfirmed-arrival-rows.md)

@@ -45,10 +45,7 @@ final class NextRelease {
         "CURRENT =[^;]*;",
         "CURRENT = new SoftwareRelease(\"next\", %d, %d);".formatted(minLevel, LEVEL));
     release.addComponent("controller", NodeReport.class);
-    if (minLevel < LEVEL) {
-      // A full stop would compare a stored timeline, which lacks the added value, with a new one.
-      release.addComponent("protocol", Timeline.class);
-    }
+    release.addComponent("protocol", Timeline.class);
     release.addComponent("worker", Manifest.class);
     release.editSource(
         "columnar",

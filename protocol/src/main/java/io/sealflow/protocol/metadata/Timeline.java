@@ -1,6 +1,7 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.TimelineId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata versions that one leader commits. A cluster that is restored from older disks elects
@@ -17,6 +18,17 @@ public record Timeline(int number, long id) implements MetadataRecord {
   @Override
   public RecordKey getKey() {
     return getKey(number);
+  }
+
+  /** Disks and cursors store only the number and the id, so no other component may count. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Timeline timeline && number == timeline.number && id == timeline.id;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * number + Long.hashCode(id);
   }
 
   /** Returns the latest timeline of {@code metadata}. */
