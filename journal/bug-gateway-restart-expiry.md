@@ -12,3 +12,6 @@ Self-sealing sources are exempt, because their members lose nothing by an expiry
 Cost: windows wait as long for the clients of a crashed gateway as for those of a live one. An election can add up to 60 s.
 
 The test is `GatewayCrashTest`. `SilentMajorityTest` and `WithdrawnJoinTest` imitated the end of an idle session by aborting it at once. They now let the 60 s pass, as a gateway does.
+
+**Open.** An independent model-run test (`session-from-before-finish-expires-early`) showed that a session that stays open across `cluster upgrade --finish` lacks `hasProxiedWriter` until its log is opened again.
+It can then expire early once, as in 0.4.0. A gateway could end its held sessions when the feature level rises; that was not tried.

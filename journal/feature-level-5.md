@@ -44,3 +44,15 @@ CI failed `RollingUpgradeTest.nodesGoBackAfterRestoreWithNextRelease`. The test 
 `OppositeJoinOrderTest.restartedWriterKeepsTheUnmatchedRowsOfTheLogOnDisk` required that each restarted worker spills for one of two orders of sending. That was luck of the schedule: the writer's checkpoint
 held one side of the burst once a deployment took one more call. The test now causes that checkpoint earlier, and withholds the first side after the restart. So every worker must spill for both orders.
 A first attempt dropped the polls that open that side's streams, which also withheld the other side.
+
+## What the fixes of 0.5.0 cost
+
+`sealflow bench` at 2M events/s on 32 cores, alternating between 125aedde and 7e49820e. All 22 runs were verified and sustained.
+
+| Workload | Runs of each | Server cores of 0.4.0: median (range) | Of 7e49820e |
+|---|---|---|---|
+| `main`, 30 s | 3 | 1.67 (1.66 to 1.87) | 1.73 (1.55 to 1.75) |
+| `pivara`, 35 s | 8 | 9.30 (8.90 to 10.74) | 9.67 (8.88 to 10.21) |
+
+The first three runs of `pivara` suggested 6.7% more, and the next five 1.7% less. The means of all eight are 9.57 and 9.55. The noise can hide a change of 5 to 10%.
+The host delayed the `main` runs of 0.4.0 more, which may favor the later commit. The p99 latencies overlap too.

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     it; null if none has
  * @param stallCause why a stall alarm names the member, or null if none does
  * @param hasProxiedWriter whether a gateway's session has last opened the log. The transaction of
- *     that opening stores it, so it is exact for every member, unlike {@code isProxied}.
+ *     that opening stores it from {@link #PROXIED_WRITER_LEVEL} on, so it is exact, unlike {@code
+ *     isProxied}.
  */
 public record ProducerRecord(
     int source,
