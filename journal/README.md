@@ -506,6 +506,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [The errors of an open window could not spill](bug-held-errors.md)
 - [Seals of idle producers filled the disks and the heaps](bug-idle-seals-fill-disk-and-heap.md)
 - [A complete sweep of a table could end before its last slot](bug-incomplete-sweep.md)
+- [An interrupted write stopped a controller](bug-interrupt-counts-as-disk-failure.md)
 - [A journal took the disk space of the checkpoint that would truncate it](bug-journal-takes-checkpoint-space.md)
 - [A checkpoint copied a large partition four times](bug-large-partition-checkpoint.md)
 - [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)

@@ -5,6 +5,7 @@ import io.sealflow.controller.ratis.RatisMessages.Generation;
 import io.sealflow.protocol.env.NodeContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -164,7 +165,10 @@ final class RatisHost implements RaftHost {
 
     @Override
     public void onDiskFailure(Throwable failure) {
-      stopNode(failure);
+      // A server that closes interrupts its threads. Their write fails, and is not acknowledged.
+      if (!(failure instanceof ClosedByInterruptException)) {
+        stopNode(failure);
+      }
     }
   }
 }
