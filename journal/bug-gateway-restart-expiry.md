@@ -13,5 +13,14 @@ Cost: windows wait as long for the clients of a crashed gateway as for those of 
 
 The test is `GatewayCrashTest`. `SilentMajorityTest` and `WithdrawnJoinTest` imitated the end of an idle session by aborting it at once. They now let the 60 s pass, as a gateway does.
 
-**Open.** An independent model-run test (`session-from-before-finish-expires-early`) showed that a session that stays open across `cluster upgrade --finish` lacks `hasProxiedWriter` until its log is opened again.
-It can then expire early once, as in 0.4.0. A gateway could end its held sessions when the feature level rises; that was not tried.
+## A session from before the end of an upgrade
+
+An independent model-run test (`session-from-before-finish-expires-early`) showed that a session that stayed open across `cluster upgrade --finish` lacked `hasProxiedWriter`, and expired early once.
+For the same reason, a replacement did not fence it.
+
+Such a writer now asks the leader for roll advice when it sees level 5. The leader advises a roll while the stored flag differs from the session, and a roll stores it, as an opening does.
+Ending the gateway's held sessions was rejected: it stops their heartbeats while the flag is still false, which expires an idle client early without any restart.
+Treating every earlier log as a gateway's would add 60 s to the timeout of Java producers.
+
+Cost: one roll for each held session, spread over 2 s. A gateway that crashes within those 2 s still behaves as in 0.4.0.
+The test is `GatewayCrashTest.sessionFromBeforeTheFinishedUpgradeExpiresOnTime`.

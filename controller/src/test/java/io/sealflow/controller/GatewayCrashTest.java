@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.SessionStart;
+import io.sealflow.protocol.metadata.ClusterIdentity;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerRecord;
+import io.sealflow.protocol.wire.Principal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timeout of a gateway's client starts 60 s after its last request, even without a gateway. */
 class GatewayCrashTest {
-  private final SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
+  private SimulatedControlPlane cluster = new SimulatedControlPlane(1, 3, 3);
 
   @ParameterizedTest
   @CsvSource({"2,false", "2,true", "undeclared,false", "undeclared,true"})
@@ -37,6 +40,40 @@ class GatewayCrashTest {
     assertThat(getMemberNames()).doesNotContain(name);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ADMIN,false", "ADMIN,true", "PRODUCER,false", "PRODUCER,true"})
+  void sessionFromBeforeTheFinishedUpgradeExpiresOnTime(Principal.Role role, boolean sendsAgain) {
+    cluster = new SimulatedControlPlane(1, 3, 3, null, true);
+    startOtherMembers();
+    Producer session = openProxiedSession("2", role);
+    cluster.waitFor(session.send(List.of(1L, 1L)));
+    assertThat(ClusterIdentity.getFeatureLevel(cluster.getMetadata()))
+        .isLessThan(ProducerRecord.PROXIED_WRITER_LEVEL);
+
+    cluster.waitFor(cluster.admin.raiseFeatureLevel(ProducerRecord.PROXIED_WRITER_LEVEL));
+    cluster.runForSeconds(4);
+    if (sendsAgain) {
+      cluster.waitFor(session.send(List.of(1L, 2L)));
+    }
+    long segmentVersion = getLogVersion("2");
+    cluster.runForSeconds(5);
+    assertThat(getLogVersion("2")).as("no further roll").isEqualTo(segmentVersion);
+    session.abort();
+
+    cluster.runForSeconds(58);
+    assertThat(getMemberNames()).contains("2");
+    cluster.runForSeconds(12);
+    assertThat(getMemberNames()).containsExactly("0", "1");
+  }
+
+  private long getLogVersion(String name) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    return metadata.getProducers(0).stream()
+        .filter(producer -> producer.name().equals(name))
+        .mapToLong(producer -> metadata.getWrittenLog(producer.getLog()).version())
+        .sum();
+  }
+
   @Test
   void directSuccessorOfAGatewayGetsNoFurtherTime() {
     startOtherMembers();
@@ -55,9 +92,13 @@ class GatewayCrashTest {
   }
 
   private Producer openProxiedSession(String name) {
+    return openProxiedSession(name, Principal.Role.ADMIN);
+  }
+
+  private Producer openProxiedSession(String name, Principal.Role role) {
     return cluster.waitFor(
         cluster
-            .connect(cluster.simulation.addClient())
+            .connect(cluster.simulation.addClient(new Principal(role, "*")))
             .openProducer(
                 ProducerOptions.of(SimulatedControlPlane.SOURCE, name),
                 new SessionStart.ProxiedOpening(null)));

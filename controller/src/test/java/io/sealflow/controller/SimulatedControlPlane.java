@@ -21,7 +21,9 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.ProducerProgress;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
+import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
@@ -33,7 +35,13 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
+import io.sealflow.protocol.control.AdminRequests.Deploy;
+import io.sealflow.protocol.control.AdminRequests.UploadChunk;
+import io.sealflow.protocol.metadata.BundleChunk;
+import io.sealflow.protocol.metadata.BundleEncoding;
+import io.sealflow.protocol.metadata.Deployment;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.simulator.ScriptedLoadLoop;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
@@ -100,6 +108,7 @@ final class SimulatedControlPlane {
   BiConsumer<NodeContext, ControllerRole> onControllerStart = (_, _) -> {};
 
   LeaderContext leader;
+  private final boolean isUpgrading;
 
   SimulatedControlPlane(long seed, int ingestCount, int workerCount) {
     this(seed, ingestCount, workerCount, null);
@@ -110,7 +119,18 @@ final class SimulatedControlPlane {
       int ingestCount,
       int workerCount,
       IntFunction<List<ProducerProgress>> scriptedProgress) {
+    this(seed, ingestCount, workerCount, scriptedProgress, false);
+  }
+
+  /** {@code isUpgrading} starts the cluster at the lowest feature level, as a rolling upgrade. */
+  SimulatedControlPlane(
+      long seed,
+      int ingestCount,
+      int workerCount,
+      IntFunction<List<ProducerProgress>> scriptedProgress,
+      boolean isUpgrading) {
     this.scriptedProgress = scriptedProgress;
+    this.isUpgrading = isUpgrading;
     simulation = new Simulation(seed);
     CONTROLLER_IDS.forEach(id -> specs.add(Simulation.createNodeSpec(id, NodeRole.CONTROLLER)));
     for (int index = 0; index < ingestCount + workerCount; index++) {
@@ -210,7 +230,14 @@ final class SimulatedControlPlane {
   }
 
   void deploy(Topology topology) {
-    waitFor(admin.deploy(BUNDLE, topology));
+    if (isUpgrading) {
+      // AdminClient refuses to deploy below the highest feature level.
+      BundleChunk chunk = BundleEncoding.createChunks(BUNDLE).getFirst();
+      call(Principal.Role.ADMIN, new UploadChunk(chunk));
+      call(Principal.Role.ADMIN, new Deploy(new Deployment(topology, chunk.fingerprint(), 1)));
+    } else {
+      waitFor(admin.deploy(BUNDLE, topology));
+    }
     waitFor(admin.waitUntilReady(TIMEOUT));
   }
 
@@ -368,6 +395,18 @@ final class SimulatedControlPlane {
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {
     leader = context;
+    if (isUpgrading && context.getMetadata().getClusterId() == 0) {
+      // Without a registered release, the first registration would raise the level.
+      context
+          .getStore()
+          .commit(
+              context
+                  .getStore()
+                  .beginTransaction()
+                  .put(new ClusterIdentity(1, SoftwareRelease.CURRENT.minLevel()))
+                  .put(new NodeRecord(specs.getFirst(), 0, false, false, 0)),
+              _ -> {});
+    }
     return new LogCoordinator(context, admission);
   }
 }

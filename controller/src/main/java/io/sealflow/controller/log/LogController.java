@@ -22,7 +22,6 @@ import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Replica;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.protocol.log.WrittenLog.Status;
-import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.DigestArchive;
 import io.sealflow.protocol.metadata.HeldSources;
@@ -231,7 +230,7 @@ final class LogController {
     commitRecord(next, null);
   }
 
-  /** {@code admitted} is the session for which {@code next} opens the log, if any. */
+  /** {@code admitted} is the session for which {@code next} opens a segment, if any. */
   private void commitRecord(WrittenLog next, @Nullable Session admitted) {
     if (committing) {
       return;
@@ -279,8 +278,7 @@ final class LogController {
     if (token != null) {
       SessionTokens.storeToken(token, producer, metadata, transaction);
     }
-    if (producer.hasProxiedWriter() != session.isProxied()
-        && ClusterIdentity.getFeatureLevel(metadata) >= ProducerRecord.PROXIED_WRITER_LEVEL) {
+    if (SessionTokens.isProxyFlagOutdated(session, metadata)) {
       transaction.put(producer.withProxiedWriter(session.isProxied()));
     }
   }
@@ -396,7 +394,8 @@ final class LogController {
       }
 
       commitRecord(
-          LogTransitions.rollLog(log, roll.endOffset(), getEndState(log, roll), nextReplicas));
+          LogTransitions.rollLog(log, roll.endOffset(), getEndState(log, roll), nextReplicas),
+          first.session());
     }
   }
 

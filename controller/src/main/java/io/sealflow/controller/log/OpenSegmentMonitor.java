@@ -63,6 +63,7 @@ final class OpenSegmentMonitor {
     }
     List<Replica> next = selectNextReplicas(open, suspectedNodes);
     return next.equals(open.replicas())
+            && !SessionTokens.isProxyFlagOutdated(session, context.getMetadata())
         ? RollAdvice.NONE
         : new RollAdvice(true, open.getSharedNodeIds(next));
   }

@@ -3,8 +3,10 @@ package io.sealflow.controller.log;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.log.LogRequests.JoinSource;
+import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.log.SessionToken;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -64,6 +66,14 @@ final class SessionTokens {
         == ProducerOpening.getToken(metadata, producer.source(), producer.name()).epoch() + 1) {
       transaction.put(new ProducerOpening(producer.source(), producer.name(), token));
     }
+  }
+
+  /** Returns whether {@link ProducerRecord#hasProxiedWriter} must change for {@code session}. */
+  static boolean isProxyFlagOutdated(Session session, ClusterMetadata metadata) {
+    ProducerRecord producer = metadata.getProducer(session.log());
+    return producer != null
+        && producer.hasProxiedWriter() != session.isProxied()
+        && ClusterIdentity.getFeatureLevel(metadata) >= ProducerRecord.PROXIED_WRITER_LEVEL;
   }
 
   static boolean isSourceOutdated(SessionToken token, int source, ClusterMetadata metadata) {

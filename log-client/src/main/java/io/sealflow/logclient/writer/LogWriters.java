@@ -63,6 +63,10 @@ public final class LogWriters implements LogWriter.Factory {
     writtenEpochs.merge(log, epoch, Math::max);
   }
 
+  int getFeatureLevel() {
+    return network.getFeatureLevel();
+  }
+
   SendQueue getSendQueue(int nodeId) {
     return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
   }

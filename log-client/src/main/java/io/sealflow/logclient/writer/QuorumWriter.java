@@ -18,6 +18,7 @@ import io.sealflow.protocol.log.LogRequests.Session;
 import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.SessionToken;
 import io.sealflow.protocol.log.WrittenLog.Segment;
+import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ public final class QuorumWriter implements LogWriter {
   private EventLoop.@Nullable Timer call;
 
   private boolean rollAdvised;
+
+  /** Whether the controllers may not have stored that a gateway holds this session. */
+  private boolean isProxyUnreported;
 
   /** The roll that has begun the phase {@link Phase#ROLLING} in this segment, if any. */
   private LogRequests.@Nullable RollLog keepingRoll;
@@ -261,6 +265,7 @@ public final class QuorumWriter implements LogWriter {
     if (phase != Phase.WRITING || call != null) {
       return;
     }
+    rollAdvised |= isProxyUnreported && canReportProxy();
     List<Integer> suspectedNodes = getSuspectedNodes();
     boolean hasQuorum = channels.size() - suspectedNodes.size() >= QUORUM;
     if (!rollAdvised && (suspectedNodes.isEmpty() || !backoff.hasElapsed(nowNanos))) {
@@ -268,8 +273,19 @@ public final class QuorumWriter implements LogWriter {
     } else if (nowNanos - lastRollCheckNanos
         >= (hasQuorum ? rollDelayNanos : URGENT_ROLL_INTERVAL_NANOS)) {
       rollAdvised = false;
-      callController(new LogRequests.CheckRoll(getSession(), suspectedNodes), this::handleAdvice);
+      boolean reportsProxy = canReportProxy();
+      callController(
+          new LogRequests.CheckRoll(getSession(), suspectedNodes),
+          advice -> {
+            // The leader advises a roll until it has stored the session.
+            isProxyUnreported &= advice.advised() || !reportsProxy;
+            handleAdvice(advice);
+          });
     }
+  }
+
+  private boolean canReportProxy() {
+    return writers.getFeatureLevel() >= ProducerRecord.PROXIED_WRITER_LEVEL;
   }
 
   void notifyCommit(long nowNanos) {
@@ -311,6 +327,7 @@ public final class QuorumWriter implements LogWriter {
         describeRequest,
         reply -> {
           description = reply;
+          isProxyUnreported = getSession().isProxied() && !canReportProxy();
           setClusterTime(reply);
           callController(
               new LogRequests.OpenLog(getSession(), reply.lastWriterId()), this::handleOpened);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallCause why a stall alarm names the member, or null if none does
  * @param hasProxiedWriter whether a gateway's session has last opened the log. The transaction of
  *     that opening stores it from {@link #PROXIED_WRITER_LEVEL} on, so it is exact, unlike {@code
- *     isProxied}.
+ *     isProxied}. An earlier session rolls its log at that level, which stores it too.
  */
 public record ProducerRecord(
     int source,
