@@ -6,8 +6,10 @@ import io.sealflow.columnar.bytes.WireWriter;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.CanonicalValues;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.batch.TimestampFormat;
 import io.sealflow.protocol.lookup.LookupMessages;
 import io.sealflow.protocol.lookup.TableCodec;
+import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -150,13 +152,16 @@ public final class SinkTable {
     return encoded;
   }
 
-  private static List<@Nullable Object> convertValues(
+  private List<@Nullable Object> convertValues(
       Schema keySchema, List<? extends @Nullable Object> values) {
     List<@Nullable Object> converted = new ArrayList<>(values);
     for (int index = 0; index < Math.min(values.size(), keySchema.size()); index++) {
       if (values.get(index) instanceof Instant time
           && keySchema.getField(index).type() == FieldType.TIMESTAMP) {
         converted.set(index, time.toEpochMilli());
+      } else if (values.get(index) instanceof Number number
+          && keySchema.getField(index).type().isTimestamp()) {
+        checkMilliseconds(number.longValue());
       } else if (values.get(index) instanceof String text
           && CanonicalValues.hasUnpairedSurrogate(text)) {
         throw new IllegalArgumentException(
@@ -164,5 +169,25 @@ public final class SinkTable {
       }
     }
     return converted;
+  }
+
+  /**
+   * Refuses a {@code number} that may be in a source's {@code unit}, which a sink's fields do not
+   * have. As milliseconds it would be another key.
+   */
+  private void checkMilliseconds(long number) {
+    if (TimestampFormat.Unit.MS.isPlausible(number)) {
+      return;
+    }
+    for (Source source : session.getLayout().versions().topology().sources()) {
+      for (TimestampFormat format : source.timestampFormats().values()) {
+        if (format.unit() != null && format.unit() != TimestampFormat.Unit.MS) {
+          throw new IllegalArgumentException(
+              ("the timestamp %d is ambiguous, because a number in a key is epoch milliseconds, but"
+                      + " the source '%s' has a field in %s. Pass an ISO 8601 time or an Instant")
+                  .formatted(number, source.name(), format.unit().getDescription()));
+        }
+      }
+    }
   }
 }

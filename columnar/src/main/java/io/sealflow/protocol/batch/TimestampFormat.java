@@ -40,7 +40,8 @@ public record TimestampFormat(@Nullable Unit unit, @Nullable String timeZone) {
       return description;
     }
 
-    private boolean isPlausible(long number) {
+    /** Returns whether {@code number} is a time from 1990 to 2099 in this unit. */
+    public boolean isPlausible(long number) {
       return number >= MIN_PLAUSIBLE_SECONDS * countPerSecond
           && number <= MAX_PLAUSIBLE_SECONDS * countPerSecond;
     }

@@ -17,11 +17,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text forms of the keys and answers of lookups, for commands and HTTP. */
 public final class LookupText {
   private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern INTEGER = Pattern.compile("\\s*[+-]?[0-9]+\\s*");
 
   private LookupText() {}
 
@@ -37,7 +39,7 @@ public final class LookupText {
     for (String text : texts) {
       Field field = keySchema.getField(values.size());
       try {
-        values.add(text == null ? null : ValueText.parseValue(field.type(), text));
+        values.add(text == null ? null : parseKeyValue(field.type(), text));
       } catch (IllegalArgumentException exception) {
         throw new ConsumerException(
             ConsumerException.Code.INVALID_KEY,
@@ -45,6 +47,14 @@ public final class LookupText {
       }
     }
     return values;
+  }
+
+  /** A timestamp stays a number only if {@code text} is one, since the table checks its unit. */
+  private static Object parseKeyValue(FieldType type, String text) {
+    Object value = ValueText.parseValue(type, text);
+    return type.isTimestamp() && value instanceof Long millis && !INTEGER.matcher(text).matches()
+        ? Instant.ofEpochMilli(millis)
+        : value;
   }
 
   /** Parses the time that an answer must be complete before, or returns null for null. */
