@@ -23,6 +23,7 @@ final class OutputVerification implements Probe {
   private final ShardContext context;
   private final Failure failure;
   private final SkipPoints skipPoints;
+  private final Skips skips;
 
   /** Null for computed logs, whose stored entries the run computes again. */
   private final @Nullable CommittedOutput committed;
@@ -34,8 +35,10 @@ final class OutputVerification implements Probe {
       ShardContext context,
       Failure failure,
       SkipPoints skipPoints,
+      Skips skips,
       @Nullable CommittedOutput committed) {
     this.skipPoints = skipPoints;
+    this.skips = skips;
     this.context = context;
     this.failure = failure;
     this.committed = committed;
@@ -55,7 +58,7 @@ final class OutputVerification implements Probe {
   private void advanceLimit(ReplicaRun run, CommittedOutput logs) {
     InputPoint current = run.getCompletedFrontier().toInputPoint();
     InputPoint target =
-        current.hasReached(failure.completed()) ? logs.frontier() : failure.completed();
+        current.hasReached(failure.completed()) ? findOrigin(run, logs) : failure.completed();
     hasPassedLimit = current.hasReached(target);
     Frontier limit = context.toFrontier(current.merge(target));
     Frontier skipPoint = skipPoints.findNextPoint(run.getCompletedFrontier());
@@ -64,6 +67,19 @@ final class OutputVerification implements Probe {
     } else {
       run.setInputLimit(skipPoint != null && limit.hasReached(skipPoint) ? skipPoint : limit);
     }
+  }
+
+  /**
+   * Returns the input that must reproduce {@code logs}. If a skip has moved to a delivered record,
+   * a later equal one stands for it, which lies before the skip's count point.
+   */
+  private InputPoint findOrigin(ReplicaRun run, CommittedOutput logs) {
+    Frontier frontier = context.toFrontier(logs.frontier());
+    Frontier countLimit =
+        run.getCompletedFrontier().hasReached(frontier) && run.isRecomputing()
+            ? skips.findCountLimit(frontier)
+            : null;
+    return countLimit == null ? logs.frontier() : countLimit.toInputPoint();
   }
 
   @Override

@@ -164,7 +164,7 @@ public final class PoisonRecords {
     }
     Failure failure = getFailure();
     return failure != null && isVerificationDue
-        ? new OutputVerification(context, failure, getSkipPoints(), committed)
+        ? new OutputVerification(context, failure, getSkipPoints(), skips, committed)
         : null;
   }
 
