@@ -56,38 +56,60 @@ public record ProducerState(
 
   /** Returns the state after {@code entry}, apart from its event times. */
   public ProducerState apply(LogEntry entry) {
+    return applyWithoutDigests(entry).withDigestsOf(applyDigests(List.of(entry)));
+  }
+
+  /** As {@link #apply}, but leaves the digests unchanged. */
+  public ProducerState applyWithoutDigests(LogEntry entry) {
     if (entry instanceof LogEntry.Mark mark) {
       return addMarks(mark.region());
     }
     if (entry instanceof LogEntry.Events events) {
-      EntryDigests added = events.digests();
-      ProducerState next =
-          new ProducerState(
-              events.lastSequence(),
-              marks,
-              refused.addRanges(
-                  events.refusedSequences(),
-                  1,
-                  MAX_REFUSED_RANGES,
-                  events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
-              skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
-              added != null && recentDigests.entries().isEmpty()
-                  ? digests.appendUncomparableRange(lastSequence)
-                  : digests,
-              eventTimes,
-              added == null
-                  ? recentDigests
-                  : retainLegacyPoints().addEntry(lastSequence + 1, added),
-              retiredSequenceCount);
-      return added == null ? next : next.mergeDigests(added.acknowledgedSequence());
-    }
-    if (entry instanceof LogEntry.Acknowledged acknowledged) {
-      return mergeDigests(acknowledged.sequence());
-    }
-    if (entry instanceof LogEntry.Digests added) {
-      return withDigests(digests.append(added.points()), recentDigests);
+      return new ProducerState(
+          events.lastSequence(),
+          marks,
+          refused.addRanges(
+              events.refusedSequences(),
+              1,
+              MAX_REFUSED_RANGES,
+              events.lastSequence() - RECENT_SEQUENCE_COUNT + 1),
+          skipped.addRanges(events.skippedRanges(), 2, MAX_SKIPPED_RANGES, Long.MAX_VALUE),
+          digests,
+          eventTimes,
+          recentDigests,
+          retiredSequenceCount);
     }
     return this;
+  }
+
+  /**
+   * Returns this state with the digests and the last sequence number after {@code entries}. It
+   * merges the ranges only once, so its time grows as the square of the entry count.
+   */
+  public ProducerState applyDigests(List<LogEntry> entries) {
+    ProducerState state = this;
+    long acknowledgedSequence = Long.MIN_VALUE;
+    boolean isMergeDue = false;
+    for (LogEntry entry : entries) {
+      if (entry instanceof LogEntry.Events events) {
+        state = state.appendDigests(events);
+        if (events.digests() != null) {
+          acknowledgedSequence =
+              Math.max(acknowledgedSequence, events.digests().acknowledgedSequence());
+          isMergeDue = true;
+        }
+      } else if (entry instanceof LogEntry.Acknowledged acknowledged) {
+        acknowledgedSequence = Math.max(acknowledgedSequence, acknowledged.sequence());
+        isMergeDue = true;
+      } else if (entry instanceof LogEntry.Digests added) {
+        state = state.withDigests(state.digests.append(added.points()), state.recentDigests);
+      }
+    }
+    return isMergeDue ? state.mergeDigests(acknowledgedSequence) : state;
+  }
+
+  public ProducerState withDigestsOf(ProducerState other) {
+    return withDigests(other.digests, other.recentDigests);
   }
 
   public ProducerState addMarks(SealMap region) {
@@ -169,6 +191,21 @@ public record ProducerState(
 
   public ProducerState withRequestDigests(RequestDigests requests) {
     return withDigests(digests, recentDigests.withRequests(requests));
+  }
+
+  private ProducerState appendDigests(LogEntry.Events events) {
+    EntryDigests added = events.digests();
+    return new ProducerState(
+        events.lastSequence(),
+        marks,
+        refused,
+        skipped,
+        added != null && recentDigests.entries().isEmpty()
+            ? digests.appendUncomparableRange(lastSequence)
+            : digests,
+        eventTimes,
+        added == null ? recentDigests : retainLegacyPoints().addEntry(lastSequence + 1, added),
+        retiredSequenceCount);
   }
 
   /** Earlier releases stored no boundaries of requests, so any of their points may be one. */

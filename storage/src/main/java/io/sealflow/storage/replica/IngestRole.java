@@ -159,18 +159,18 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
       progress.add(
           new ProducerProgress(
               replica.log,
-              (tail == null ? record.baseState() : tail.getCheckpoint().state()).marks(),
+              (tail == null ? record.baseState() : tail.getCommittedStateWithoutDigests()).marks(),
               tail == null ? record.baseOffset() : tail.getMarksOffset(),
               tail == null ? new ArrayDeque<>(0) : tail.getRecentMarks(),
               replica.getCommittedOffset(),
               tail == null ? record.baseOffset() : tail.getOffset(),
               record.segments().getLast().epoch(),
               appendHandler.getLastContactNanos(replica.log),
-              (tail == null ? record.baseState() : tail.getState()).eventTimes(),
+              (tail == null ? record.baseState() : tail.getStateWithoutDigests()).eventTimes(),
               tail != null && replica.hasIntactTail(context.incarnation())
                   ? tail.segmentNumber
                   : ProducerProgress.NO_SEGMENT,
-              (tail == null ? record.baseState() : tail.getState()).lastSequence()));
+              (tail == null ? record.baseState() : tail.getStateWithoutDigests()).lastSequence()));
     }
     return progress;
   }
@@ -316,7 +316,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     LogReplica replica = replicas.get(query.log());
     SegmentTail tail = replica == null ? null : replica.getTail();
     if (replica != null && tail != null) {
-      ProducerState state = tail.getCheckpoint().state();
+      ProducerState state = tail.getCommittedStateWithoutDigests();
       peer.send(
           new LogMessages.ReplicaPosition(
               query.queryId(),

@@ -63,7 +63,7 @@ final class MarkAdmission {
         && pendingBytes + region.getEncodedBytes() > SealLimits.PAGE_BYTES) {
       return false;
     }
-    SealMap marks = tail.getState().marks();
+    SealMap marks = tail.getStateWithoutDigests().marks();
     long maxBytes = SealLimits.MAX_STORED_BYTES - region.getEncodedBytes();
     if (marks.getEncodedBytes() > maxBytes
         && archive.omitStoredMarks(marks, closed).getEncodedBytes() > maxBytes) {

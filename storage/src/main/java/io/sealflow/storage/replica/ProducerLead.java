@@ -21,7 +21,7 @@ final class ProducerLead {
   static long getLeadOffset(LogReplica replica, ClusterMetadata metadata) {
     SegmentTail tail = replica.getTail();
     ProducerState state =
-        tail == null ? replica.getRecord().baseState() : tail.getCheckpoint().state();
+        tail == null ? replica.getRecord().baseState() : tail.getCommittedStateWithoutDigests();
     int source = replica.log.group().index();
     long closedTime = metadata.getClosure(source).region().getMinTime();
     // A replica may omit the marks that its source has closed.

@@ -34,7 +34,7 @@ final class SegmentTail {
   /** More than a producer resends between two reports to the controllers. */
   private static final int MAX_RECENT_MARK_COUNT = 128;
 
-  /** A state has a list of all recent entries, so only this many uncommitted ones keep theirs. */
+  /** The marks of a state can be large, so only this many uncommitted ones keep theirs. */
   private static final int MAX_UNCOMMITTED_STATE_COUNT = 8;
 
   /** An entry from {@link #checkpointOffset} to the tail, without its rows. */
@@ -73,7 +73,10 @@ final class SegmentTail {
   private long rowCountSinceMark;
   private long tailOffset;
   private long tailMarksOffset;
+
+  // The digests of this state and of checkpointState are stale; those of `digests` replace them.
   private ProducerState tailState;
+  private DeferredDigests digests;
 
   private long checkpointOffset;
   private ProducerState checkpointState = ProducerState.INITIAL;
@@ -99,6 +102,7 @@ final class SegmentTail {
     tailOffset = startOffset;
     tailMarksOffset = startOffset;
     tailState = startState;
+    digests = new DeferredDigests(tailOffset, tailState);
     commitAllEntries();
   }
 
@@ -144,6 +148,7 @@ final class SegmentTail {
       tailOffset = checkpoint.offset();
       tailMarksOffset = tailOffset;
       tailState = checkpoint.state();
+      digests = new DeferredDigests(tailOffset, tailState);
       commitAllEntries();
     }
   }
@@ -162,9 +167,10 @@ final class SegmentTail {
         marksOffset = checkpointOffset;
       }
       checkpointState =
-          (state == null ? checkpointState.apply(entry) : state)
+          (state == null ? checkpointState.applyWithoutDigests(entry) : state)
               .addEventTimes(tailState.eventTimes());
     }
+    digests.applyFullBatches(checkpointOffset);
   }
 
   long getOffset() {
@@ -172,11 +178,24 @@ final class SegmentTail {
   }
 
   ProducerState getState() {
+    return digests.addTailDigests(tailState);
+  }
+
+  /** As {@link #getState} in constant time; the digests of the result must not be used. */
+  ProducerState getStateWithoutDigests() {
     return tailState;
   }
 
+  /** The state of {@link #getCheckpoint} in constant time; its digests must not be used. */
+  ProducerState getCommittedStateWithoutDigests() {
+    return checkpointState;
+  }
+
   Checkpoint getCheckpoint() {
-    return new Checkpoint(segment.epoch(), checkpointOffset, checkpointState);
+    return new Checkpoint(
+        segment.epoch(),
+        checkpointOffset,
+        digests.addCommittedDigests(checkpointState, checkpointOffset));
   }
 
   long getCheckpointOffset() {
@@ -215,6 +234,7 @@ final class SegmentTail {
       lastUncommitted.next = added;
     }
     lastUncommitted = added;
+    digests.addEntry(entry);
     tailOffset++;
     if (entry instanceof LogEntry.Mark) {
       tailMarksOffset = tailOffset;
@@ -248,7 +268,8 @@ final class SegmentTail {
     SealMap closed = offset >= closure.getOffset(log.index()) ? closure.region() : SealMap.EMPTY;
     MarkArchive archive = metadata.getMarkArchive(log);
     SealMap archived = offset >= archive.getEndOffset() ? archive.getRegion() : SealMap.EMPTY;
-    return EntryValidator.validateEntry(findSource(), tailState, closed, archived, entry);
+    ProducerState state = entry instanceof LogEntry.Digests ? getState() : tailState;
+    return EntryValidator.validateEntry(findSource(), state, closed, archived, entry);
   }
 
   /** Returns null unless this is a producer's log. A replacement can add fields to its source. */
@@ -273,7 +294,7 @@ final class SegmentTail {
     EntryValidator.Result result = validateEntry(tailOffset, entry);
     violation = result.violation();
     if (violation == null) {
-      tailState = tailState.apply(entry);
+      tailState = tailState.applyWithoutDigests(entry);
       if (result.batch() != null) {
         SealSpec seal = requireNonNull(findSource()).seal();
         tailState = tailState.addEventTimes(tailState.eventTimes().addBatch(result.batch(), seal));
