@@ -189,7 +189,10 @@ final class FaultInjector {
       nodes.forEach(node -> processes.saveSnapshot(node.id()));
       Thread.sleep(getOutage());
     }
-    nodes.parallelStream().forEach(node -> applyAction(action, node.id()));
+    Map<String, Integer> nodeIdsByProcess = new TreeMap<>();
+    nodes.forEach(node -> nodeIdsByProcess.put(node.process(), node.id()));
+    // Two kills of one process would block the pool's threads, which also report its exit.
+    nodeIdsByProcess.values().parallelStream().forEach(nodeId -> applyAction(action, nodeId));
     // Only a worker that has stopped can be replaced before it returns.
     CompletableFuture<PartialReport.@Nullable Repair> replacement =
         kind.getRole() == NodeRole.WORKER && action != FaultKind.Action.SLOW
@@ -198,8 +201,6 @@ final class FaultInjector {
     Thread.sleep(getOutage());
     long returnNanos = context.clock().getNanos();
     boolean isRunning = action == FaultKind.Action.PAUSE || action == FaultKind.Action.SLOW;
-    Map<String, Integer> nodeIdsByProcess = new TreeMap<>();
-    nodes.forEach(node -> nodeIdsByProcess.put(node.process(), node.id()));
     nodeIdsByProcess.values().forEach(isRunning ? processes::resume : processes::restart);
     PartialReport.Repair repair =
         (replacement == null ? measureRepair(fault, placements) : replacement).join();
