@@ -33,9 +33,10 @@ final class ProgressExchange {
 
   private void sendReports() {
     Map<Integer, List<ReplicaProgress>> progressByPeer = new TreeMap<>();
+    boolean isNodeCurrent = isNodeCurrent();
     hosts.forEach(
         (id, host) -> {
-          ReplicaProgress progress = host.getTransfer().getProgress();
+          ReplicaProgress progress = host.getTransfer().getProgress(isNodeCurrent);
           for (int nodeId : metadata.getShardNodes(id.stage(), id.shard())) {
             if (progress != null && nodeId != node.node().id()) {
               progressByPeer.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(progress);
@@ -44,6 +45,21 @@ final class ProgressExchange {
         });
     progressByPeer.forEach(
         (nodeId, replicas) -> node.network().getPeer(nodeId).send(new ProgressReport(replicas)));
+  }
+
+  /**
+   * Returns whether at least half of the replicas are current. After an outage of all nodes, a
+   * replica without a lagging input of its own seems current while its servers or the earlier
+   * stages have yet to catch up. Its peers would gain nothing from a copy.
+   */
+  private boolean isNodeCurrent() {
+    long currentCount =
+        hosts.values().stream().filter(host -> host.getTransfer().isCurrent()).count();
+    long activeCount =
+        hosts.values().stream()
+            .filter(host -> !(host.getState() instanceof ShardState.Stopped))
+            .count();
+    return 2 * currentCount >= activeCount;
   }
 
   private void onReport(Peer peer, ProgressReport report) {

@@ -46,6 +46,9 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   /** About 30 s. For this long, a replica whose disk had no space for a copy only replays. */
   private static final int COPY_BACKOFF_TICKS = 190;
 
+  /** About 2 s. The backoff after an abandoned copy doubles from this to the one above. */
+  private static final int MIN_COPY_BACKOFF_TICKS = 12;
+
   /** The host of the replica. */
   interface Owner {
     ShardState getState();
@@ -75,6 +78,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   private final Queue<Long> recentLastSteps = new ArrayDeque<>();
   private long copyWaitTickCount;
   private int copyBackoffTickCount;
+  private int nextCopyBackoffTicks = MIN_COPY_BACKOFF_TICKS;
   private long lastEmittedRowCount;
 
   StateTransfer(
@@ -156,7 +160,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   }
 
   /** Returns null unless the replica runs and can vote. */
-  @Nullable ReplicaProgress getProgress() {
+  @Nullable ReplicaProgress getProgress(boolean isNodeCurrent) {
     if (!(owner.getState() instanceof Running running)
         || !running.replica().isOutputComplete()
         || running.replica().isAtUnmatchedRowLimit()) {
@@ -169,7 +173,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         manifest == null || owner.awaitsPoisonRecord()
             ? null
             : new CheckpointOffer(InputPosition.of(manifest.frontier()), manifest.getSizeBytes()),
-        isCurrent(running.replica()),
+        isNodeCurrent && isCurrent(),
         running.checkpointer().getRequestDelayNanos(),
         running.download() == null ? lag.findAwaitedNode() : null,
         running.download() != null);
@@ -204,6 +208,8 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
       return download;
     }
     download.cancel();
+    copyBackoffTickCount = nextCopyBackoffTicks;
+    nextCopyBackoffTicks = Math.min(COPY_BACKOFF_TICKS, 2 * nextCopyBackoffTicks);
     return null;
   }
 
@@ -315,6 +321,7 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   @Override
   public void onDownloaded(Manifest manifest) {
     lag.recordCopy(InputPosition.of(manifest.frontier()), getNowNanos());
+    nextCopyBackoffTicks = MIN_COPY_BACKOFF_TICKS;
     owner.onDownloaded(manifest);
   }
 
@@ -334,10 +341,12 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
         && !running.replica().isAtUnmatchedRowLimit();
   }
 
-  private boolean isCurrent(ShardReplica replica) {
-    return !replica.isLagging()
+  /** Returns whether the replica runs, and is within seconds of the end of its own input. */
+  boolean isCurrent() {
+    return owner.getState() instanceof Running running
+        && !running.replica().isLagging()
         && (!context.readsSteps()
-            || replica.getFrontier().step()
+            || running.replica().getFrontier().step()
                 >= Objects.requireNonNullElse(recentLastSteps.peek(), Long.MAX_VALUE));
   }
 

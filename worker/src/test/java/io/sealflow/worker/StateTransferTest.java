@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.env.DiskClaim;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ChunkReply;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
+import io.sealflow.worker.progress.ProgressMessages.ProgressReport;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +41,52 @@ class StateTransferTest {
     cluster.runLoad(Duration.ofSeconds(5));
     assertThat(WorkerCluster.WORKER_NODES)
         .allMatch(id -> simulation.getNode(id).getMetric(DOWNLOADS) == 0);
+  }
+
+  @Test
+  void restartedReplicasCopyNothingWhileTheirServersStart() {
+    cluster.setTruncating(false);
+    cluster.runLoad(Duration.ofSeconds(3));
+    List<SimulatedNode> workers =
+        WorkerCluster.WORKER_NODES.stream().map(simulation::getNode).toList();
+    for (SimulatedNode worker : workers) {
+      worker.losePower();
+      cluster.runLoad(Duration.ofSeconds(1));
+    }
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof FeedMessages.Poll));
+
+    workers.forEach(SimulatedNode::restart);
+    cluster.runLoad(Duration.ofSeconds(8));
+
+    assertThat(workers).allSatisfy(worker -> assertThat(worker.getMetric(DOWNLOADS)).isZero());
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    OutputChecker.drainAndCheck(cluster);
+  }
+
+  @Test
+  void replicaWhoseCopiesAreAbandonedBacksOff() {
+    stallReplay();
+    boolean[] dropsProgress = {false};
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof ManifestRequest
+                    || (message instanceof ProgressReport && dropsProgress[0])));
+
+    int roundCount = 10;
+    for (int round = 0; round < roundCount; round++) {
+      dropsProgress[0] = false;
+      cluster.runLoad(Duration.ofMillis(4500));
+      dropsProgress[0] = true;
+      cluster.runLoad(Duration.ofMillis(1500));
+    }
+
+    int shardCount = cluster.getStatuses(nodeId).size();
+    assertThat(node.getMetric(DOWNLOADS)).isPositive().isLessThan(roundCount * shardCount * 2 / 3);
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    simulation.getNetwork().heal();
+    OutputChecker.drainAndCheck(cluster);
   }
 
   @Test
