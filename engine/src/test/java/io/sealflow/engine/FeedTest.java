@@ -27,6 +27,8 @@ class FeedTest {
     List<byte[]> fewKeys = createEvents(row -> row % 10);
 
     assertThat(countRows(evaluator, fewKeys)).isEqualTo(10);
+    assertThat(evaluator.evaluateUncombined(fewKeys).getRows(0, 0).inputRows().get())
+        .hasSize(ROW_COUNT);
     countRows(evaluator, createEvents(row -> row / 2));
     assertThat(countRows(evaluator, fewKeys)).isEqualTo(ROW_COUNT);
     assertThat(IntStream.range(0, 100).map(_ -> countRows(evaluator, fewKeys))).endsWith(10);

@@ -10,6 +10,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Topology;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -42,10 +43,23 @@ record CostlyPipeline(
   @Override
   public FeedEvaluator createEvaluator(LogGroup origin) {
     FeedEvaluator evaluator = delegate.createEvaluator(origin);
-    return batches -> {
-      cpu.accept(evaluationNanos * batches.stream().mapToLong(EncodedBatch::readRowCount).sum());
-      return evaluator.evaluate(batches);
+    return new FeedEvaluator() {
+      @Override
+      public Evaluation evaluate(List<byte[]> batches) {
+        consumeEvaluationTime(batches);
+        return evaluator.evaluate(batches);
+      }
+
+      @Override
+      public Evaluation evaluateUncombined(List<byte[]> batches) {
+        consumeEvaluationTime(batches);
+        return evaluator.evaluateUncombined(batches);
+      }
     };
+  }
+
+  private void consumeEvaluationTime(List<byte[]> batches) {
+    cpu.accept(evaluationNanos * batches.stream().mapToLong(EncodedBatch::readRowCount).sum());
   }
 
   /** A proxy, so that only the methods that have a cost are named. */

@@ -35,7 +35,7 @@ import java.util.Objects;
 public final class OriginEvaluator implements FeedEvaluator {
   /** Computes the rows of one feed. */
   private interface FeedProgram {
-    FeedRows evaluate(InlineProgram.Evaluation streams, int shardCount);
+    FeedRows evaluate(InlineProgram.Evaluation streams, int shardCount, boolean mayCombine);
   }
 
   /** A stage has two shard counts while it is being resharded. */
@@ -94,7 +94,7 @@ public final class OriginEvaluator implements FeedEvaluator {
             stage);
       }
       case Shuffle.Errors _ ->
-          (streams, shardCount) -> {
+          (streams, shardCount, _) -> {
             int[] columns = Batches.getRange(0, ErrorSink.SCHEMA.size());
             return FeedRows.divide(getErrors(streams), columns, shardCount, null);
           };
@@ -123,7 +123,7 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
     boolean isUndivided = stage.mode() == Stage.Mode.INHERITED_ORDER || records.isBroadcast();
-    return (streams, shardCount) -> {
+    return (streams, shardCount, _) -> {
       Rows rows = streams.getVersionedRows(records.stream()).project(columns);
       return FeedRows.divide(
           records.subsets().isEmpty()
@@ -145,10 +145,10 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream()
             .mapToInt(combiner.getPartialSchema()::requireIndex)
             .toArray();
-    return (streams, shardCount) -> {
-      Batch combined = adaptive.tryCombine(streams.getRows(records.stream()));
+    return (streams, shardCount, mayCombine) -> {
+      Batch combined = mayCombine ? adaptive.tryCombine(streams.getRows(records.stream())) : null;
       return combined == null
-          ? uncombined.evaluate(streams, shardCount)
+          ? uncombined.evaluate(streams, shardCount, false)
           : FeedRows.divide(Rows.of(combined), shardColumns, shardCount, null);
     };
   }
@@ -183,6 +183,15 @@ public final class OriginEvaluator implements FeedEvaluator {
 
   @Override
   public Evaluation evaluate(List<byte[]> batches) {
+    return startEvaluation(batches, true);
+  }
+
+  @Override
+  public Evaluation evaluateUncombined(List<byte[]> batches) {
+    return startEvaluation(batches, false);
+  }
+
+  private Evaluation startEvaluation(List<byte[]> batches, boolean mayCombine) {
     arena.reset();
     Batch input =
         BatchDecoder.decodeAll(
@@ -198,7 +207,7 @@ public final class OriginEvaluator implements FeedEvaluator {
       return results
           .computeIfAbsent(
               new Division(feed, count),
-              _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams, count))
+              _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams, count, mayCombine))
           .encodeShard(shard, encoder);
     };
   }

@@ -56,12 +56,26 @@ final class VersionedPipeline implements CompiledPipeline {
                     planned.getTopology().sources().get(index).schema())
                 ::convertBatch
             : UnaryOperator.identity();
-    return batches -> {
-      FeedEvaluator.Evaluation evaluation =
-          evaluator.evaluate(batches.stream().map(toPlannedLayout).toList());
-      return (feed, shard, shardCount) ->
-          evaluation.getRows(feed - version.feeds().start(), shard, shardCount);
+    return new FeedEvaluator() {
+      @Override
+      public Evaluation evaluate(List<byte[]> batches) {
+        return translateFeeds(evaluator.evaluate(convertBatches(batches)));
+      }
+
+      @Override
+      public Evaluation evaluateUncombined(List<byte[]> batches) {
+        return translateFeeds(evaluator.evaluateUncombined(convertBatches(batches)));
+      }
+
+      private List<byte[]> convertBatches(List<byte[]> batches) {
+        return batches.stream().map(toPlannedLayout).toList();
+      }
     };
+  }
+
+  private FeedEvaluator.Evaluation translateFeeds(FeedEvaluator.Evaluation evaluation) {
+    return (feed, shard, shardCount) ->
+        evaluation.getRows(feed - version.feeds().start(), shard, shardCount);
   }
 
   @Override

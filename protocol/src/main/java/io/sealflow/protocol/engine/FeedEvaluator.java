@@ -16,6 +16,11 @@ public interface FeedEvaluator {
    */
   Evaluation evaluate(List<byte[]> batches);
 
+  /** Like {@link #evaluate}, but no feed combines rows. An evaluator that combines overrides it. */
+  default Evaluation evaluateUncombined(List<byte[]> batches) {
+    return evaluate(batches);
+  }
+
   /** Computes a feed when it is first requested. Valid until the next {@link #evaluate}. */
   interface Evaluation {
     /** Every shard of a stage in mode INHERITED_ORDER gets all rows, as it reads only one log. */

@@ -98,20 +98,24 @@ final class ChunkSender {
    */
   @Nullable Delivery beginRead(
       Member member, Read read, boolean usesBackground, Function<LogGroup, SpanViews> findViews) {
-    CachedSpan cached = read instanceof Read.Cached(CachedSpan span) ? span : null;
-    EntrySpan entries =
-        switch (read) {
-          case Read.Uncached uncached -> readUncachedSpan(member, uncached);
-          case Read.Cached(CachedSpan span) -> readCachedSpan(member, span);
-        };
+    return switch (read) {
+      case Read.Uncached uncached -> beginUncachedRead(member, uncached, usesBackground, findViews);
+      case Read.Cached(CachedSpan cached) ->
+          repeatEvaluation(member, cached, usesBackground, findViews);
+    };
+  }
+
+  private @Nullable Delivery beginUncachedRead(
+      Member member,
+      Read.Uncached read,
+      boolean usesBackground,
+      Function<LogGroup, SpanViews> findViews) {
+    EntrySpan entries = readUncachedSpan(member, read);
     if (entries == null) {
       return null;
     }
     if (!member.group.isEvaluated()) {
       return new EntryDelivery(entries, member.group.getMembers());
-    }
-    if (cached != null && !member.cursor.canTake(cached.getSpan())) {
-      return evaluateSlice(member, entries);
     }
     boolean isLagging = member.getStream().isLagging();
     if (isLagging && !usesBackground) {
@@ -121,16 +125,56 @@ final class ChunkSender {
     SpanViews views = findViews.apply(entries.getSpan().getGroup());
     List<FeedView.Rows> selected =
         views.selectViews(entries.getSpan(), isLagging && cache.hasDiskBudget());
-    if (cached != null) {
-      selected.removeIf(cached::hasView);
+    return evaluateSpan(entries, views, selected, null, usesBackground);
+  }
+
+  /**
+   * Evaluates a span whose stored rows do not serve {@code member}. The first such stream may be
+   * the only one, and gets only what it needs. The next one has the span stored for all shards.
+   */
+  private @Nullable Delivery repeatEvaluation(
+      Member member,
+      CachedSpan cached,
+      boolean usesBackground,
+      Function<LogGroup, SpanViews> findViews) {
+    boolean needsSlice = !member.cursor.canTake(cached.getSpan());
+    boolean isSharedMiss = cached.recordMiss((FeedView.Rows) member.getStream().getView());
+    if (needsSlice
+        && (!isSharedMiss || cached.getCoverage() == CachedSpan.Coverage.ALL_VIEWS_UNCOMBINED)) {
+      return evaluateSlice(member, cached);
     }
-    evaluatedRowCount += entries.getRowCount();
-    if (usesBackground) {
-      evaluateInBackground(entries, views.getEvaluator(), selected, cached);
+    EntrySpan entries = readCachedSpan(cached, cached.getSpan());
+    if (entries == null) {
       return null;
     }
-    return new RowDelivery(
-        entries, views.getEvaluator().evaluate(entries), views, selected, cache, cached);
+    SpanViews views = findViews.apply(entries.getSpan().getGroup());
+    List<FeedView.Rows> selected;
+    if (isSharedMiss) {
+      cached.extendCoverage(needsSlice);
+      selected = views.listAllViews();
+    } else {
+      boolean includesUnopened = member.getStream().isLagging() && cache.hasDiskBudget();
+      selected = views.selectViews(entries.getSpan(), includesUnopened);
+    }
+    List<FeedView.Rows> missing = selected.stream().filter(view -> !cached.hasView(view)).toList();
+    return evaluateSpan(entries, views, missing, cached, usesBackground);
+  }
+
+  private @Nullable Delivery evaluateSpan(
+      EntrySpan entries,
+      SpanViews views,
+      List<FeedView.Rows> selected,
+      @Nullable CachedSpan cached,
+      boolean usesBackground) {
+    evaluatedRowCount += entries.getRowCount();
+    boolean mayCombine =
+        cached == null || cached.getCoverage() != CachedSpan.Coverage.ALL_VIEWS_UNCOMBINED;
+    if (usesBackground) {
+      evaluateInBackground(entries, views.getEvaluator(), selected, cached, mayCombine);
+      return null;
+    }
+    SpanRows rows = views.getEvaluator().evaluate(entries, mayCombine);
+    return new RowDelivery(entries, rows, views, selected, cache, cached);
   }
 
   /**
@@ -175,9 +219,8 @@ final class ChunkSender {
     return entries;
   }
 
-  /** Reads what {@code member} can take of a span whose stored rows do not serve it. */
-  private @Nullable EntrySpan readCachedSpan(Member member, CachedSpan cached) {
-    Span span = member.cursor.sliceSpan(cached.getSpan()).span();
+  /** Reads {@code span}, which is all or a part of {@code cached}. */
+  private @Nullable EntrySpan readCachedSpan(CachedSpan cached, Span span) {
     EntrySpan entries = EntrySpan.readRanges(logs, span.getGroup(), span.getLogRanges());
     if (!entries.getSpan().getLogRanges().equals(span.getLogRanges())) {
       // The next read is an uncached one, which reports the missing entry.
@@ -188,25 +231,35 @@ final class ChunkSender {
   }
 
   /** Evaluates a part of a cached span for one stream; the result is not stored. */
-  private Delivery evaluateSlice(Member member, EntrySpan entries) {
+  private @Nullable Delivery evaluateSlice(Member member, CachedSpan cached) {
+    EntrySpan entries = readCachedSpan(cached, member.cursor.sliceSpan(cached.getSpan()).span());
+    if (entries == null) {
+      return null;
+    }
     SpanEvaluator evaluator = getEvaluator(entries.getSpan().getGroup());
     SpanViews views = new SpanViews(evaluator, List.of(member));
     evaluatedRowCount += entries.getRowCount();
     List<FeedView.Rows> selected = views.selectViews(entries.getSpan(), false);
-    return new RowDelivery(entries, evaluator.evaluate(entries), views, selected, null, null);
+    return new RowDelivery(entries, evaluator.evaluate(entries, true), views, selected, null, null);
   }
 
   private void evaluateInBackground(
       EntrySpan entries,
       SpanEvaluator evaluator,
       List<FeedView.Rows> views,
-      @Nullable CachedSpan known) {
+      @Nullable CachedSpan known,
+      boolean mayCombine) {
     CachedSpan cached = known != null ? known : cache.addSpan(entries.getSpan());
     cached.setPending(true);
     threadIndex = (threadIndex + 1) % BACKGROUND_THREAD_COUNT;
     CompletableFuture<SpanRows> rows =
         evaluator.evaluateAfter(
-            lastEvaluations.get(threadIndex), threadIndex, backgroundExecutor, entries, views);
+            lastEvaluations.get(threadIndex),
+            threadIndex,
+            backgroundExecutor,
+            entries,
+            views,
+            mayCombine);
     lastEvaluations.set(threadIndex, rows.whenComplete((_, _) -> onEvaluated.run()));
     backgroundSpans.add(new BackgroundSpan(entries, cached, views, rows));
   }

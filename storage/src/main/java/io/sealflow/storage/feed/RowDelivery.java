@@ -66,10 +66,14 @@ final class RowDelivery implements Delivery {
     return false;
   }
 
+  private boolean storesAllViews() {
+    return cached != null && cached.getCoverage() != CachedSpan.Coverage.NEEDED_VIEWS;
+  }
+
   private void deliverView(FeedView.Rows view, Consumer<Member> onSent) {
     Span span = entries.getSpan();
     List<Member> recipients = new ArrayList<>(1);
-    boolean isNeededLater = views.getMembers(view).isEmpty();
+    boolean isNeededLater = views.getMembers(view).isEmpty() || storesAllViews();
     for (Member member : views.getMembers(view)) {
       if (member.cursor.isReady() && member.cursor.canTake(span)) {
         recipients.add(member);

@@ -84,8 +84,8 @@ final class SpanEvaluator {
   }
 
   /** Returns rows that are computed on request, and valid until the next call. */
-  SpanRows evaluate(EntrySpan entries) {
-    return evaluate(loopEvaluator, entries);
+  SpanRows evaluate(EntrySpan entries, boolean mayCombine) {
+    return evaluate(loopEvaluator, entries, mayCombine);
   }
 
   /**
@@ -98,12 +98,13 @@ final class SpanEvaluator {
       int threadIndex,
       Executor executor,
       EntrySpan entries,
-      List<FeedView.Rows> requested) {
+      List<FeedView.Rows> requested,
+      boolean mayCombine) {
     FeedEvaluator evaluator =
         backgroundEvaluators.computeIfAbsent(threadIndex, _ -> pipeline.createEvaluator(origin));
     return previous.thenApplyAsync(
         _ -> {
-          SpanRows rows = evaluate(evaluator, entries);
+          SpanRows rows = evaluate(evaluator, entries, mayCombine);
           Map<FeedView.Rows, ViewRows> rowsByView = new HashMap<>();
           requested.forEach(view -> rowsByView.put(view, rows.getRows(view, true)));
           return (view, _) -> Objects.requireNonNull(rowsByView.get(view));
@@ -115,12 +116,13 @@ final class SpanEvaluator {
     return topology.stages().get(topology.feeds().get(feed).stage());
   }
 
-  private static SpanRows evaluate(FeedEvaluator evaluator, EntrySpan entries) {
+  private static SpanRows evaluate(FeedEvaluator evaluator, EntrySpan entries, boolean mayCombine) {
     List<byte[]> batches = entries.getBatches();
     if (batches.isEmpty()) {
       return (_, _) -> ViewRows.EMPTY;
     }
-    FeedEvaluator.Evaluation evaluation = evaluator.evaluate(batches);
+    FeedEvaluator.Evaluation evaluation =
+        mayCombine ? evaluator.evaluate(batches) : evaluator.evaluateUncombined(batches);
     return (view, countsRows) -> {
       FeedEvaluator.ShardRows rows =
           evaluation.getRows(view.feed(), view.shard(), view.shardCount());

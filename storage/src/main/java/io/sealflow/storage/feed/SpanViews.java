@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The streams of an origin by their {@linkplain SpanEvaluator#normalizeView view}. */
 final class SpanViews {
@@ -59,6 +60,13 @@ final class SpanViews {
       evaluator.getViews().stream().filter(view -> !hasMember(view)).forEach(selected::add);
     }
     return selected;
+  }
+
+  /** Returns the views of all shards, whether or not a stream needs them now. */
+  List<FeedView.Rows> listAllViews() {
+    return Stream.concat(membersByView.keySet().stream(), evaluator.getViews().stream())
+        .distinct()
+        .toList();
   }
 
   private static boolean isNeededBy(List<Member> readers, Span span) {

@@ -21,6 +21,11 @@ record ViewRows(byte[] batch, int @Nullable [] rowCounts) {
     return batch.length == 0;
   }
 
+  /** Returns whether {@link #selectEntries} can tell the rows of each entry. */
+  boolean isSliceable() {
+    return rowCounts != null || isEmpty();
+  }
+
   /** Returns the chunk for {@code span}; an ordered stage gets one range for each entry. */
   FeedChunk createChunk(Span span, boolean isOrdered) {
     if (isOrdered && rowCounts == null && !isEmpty()) {

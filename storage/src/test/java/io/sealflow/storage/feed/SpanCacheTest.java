@@ -126,6 +126,25 @@ class SpanCacheTest extends FeedFixture {
   }
 
   @Test
+  void shardsThatReturnToEarlierOffsetsCostTwoFurtherEvaluationsInAll() {
+    startBacklog(Condition.NORMAL, 1);
+    List<CheckedReader> currentReaders = new ArrayList<>();
+    for (int shard = 2; shard < shardCount; shard++) {
+      currentReaders.add(openReader(shard, ENTRY_COUNT));
+    }
+    openReader(1, 0).reader.setReadAhead(false);
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runUntil(openReader(0, 0)::readChunks, TIMEOUT);
+
+    for (CheckedReader current : currentReaders) {
+      current.reader.close();
+      simulation.runUntil(openReader(current.shard, 0)::readChunks, TIMEOUT);
+    }
+
+    assertThat(evaluatedRowCount).isEqualTo(3 * ENTRY_COUNT * LOG_COUNT * ROW_COUNT);
+  }
+
+  @Test
   void keepsRowsUntilTheirReaderHasThemAndThenDeletesItsFiles() {
     startBacklog(Condition.NORMAL, 1);
     CheckedReader stopped = openReader(1, 0);
