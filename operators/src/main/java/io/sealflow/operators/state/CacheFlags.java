@@ -1,5 +1,6 @@
 package io.sealflow.operators.state;
 
+import io.sealflow.operators.expression.Bitmaps;
 import java.util.Arrays;
 
 /**
@@ -42,9 +43,17 @@ final class CacheFlags {
 
   private byte[] flags = {};
 
+  /**
+   * Whether a slot has a flag that an access resets. Most accesses read only this bitmap, which has
+   * an eighth of the cache misses (journal/append-cost.md).
+   */
+  private long[] resettableBits = {};
+
+  private int[] resetSlots = {};
+
   /** Returns the heap that has grown with the table. */
   int getByteCount() {
-    return Math.max(0, flags.length - FIXED_BYTES);
+    return Math.max(0, flags.length + Long.BYTES * resettableBits.length - FIXED_BYTES);
   }
 
   /** Resets the flags of a slot that gets a new partition. */
@@ -95,9 +104,12 @@ final class CacheFlags {
         return;
       }
       flags = Arrays.copyOf(flags, slot + slot / 4 + 1);
+      resettableBits = Arrays.copyOf(resettableBits, Math.ceilDiv(flags.length, Long.SIZE));
     }
     cleanCount += ((newFlags & CLEAN) - (flags[slot] & CLEAN)) / CLEAN;
     flags[slot] = (byte) newFlags;
+    long bit = (newFlags & ~STORED) == 0 ? 0 : 1L << slot;
+    resettableBits[slot >>> 6] = (resettableBits[slot >>> 6] & ~(1L << slot)) | bit;
   }
 
   void clearFlags(int fromSlot, int toSlot) {
@@ -120,16 +132,24 @@ final class CacheFlags {
   /** Operators write to slots directly, so each access counts as a change. */
   void recordAccess(int[] slots, int count) {
     matchesSnapshot = false;
-    byte[] bytes = flags;
-    long cleanBits = 0;
-    for (int index = 0; bytes.length > 0 && index < count; index++) {
-      if (slots[index] < bytes.length) {
-        // The sign extension of ADDED selects IDLE_MASK.
-        int oldFlags = bytes[slots[index]];
-        cleanBits += oldFlags & CLEAN;
-        bytes[slots[index]] = (byte) ((oldFlags & STORED) | ((oldFlags >> Byte.SIZE) & IDLE_MASK));
-      }
+    if (flags.length == 0) {
+      return;
     }
-    cleanCount -= cleanBits / CLEAN;
+    if (resetSlots.length <= count) {
+      resetSlots = new int[count + 1];
+    }
+    long[] bits = resettableBits;
+    int[] selected = resetSlots;
+    int resetCount = 0;
+    for (int index = 0; index < count; index++) {
+      int slot = slots[index];
+      selected[resetCount] = slot;
+      resetCount += slot >>> 6 < bits.length ? (int) Bitmaps.getBit(bits, slot) : 0;
+    }
+    for (int index = 0; index < resetCount; index++) {
+      int oldFlags = flags[selected[index]];
+      // The sign extension of ADDED selects IDLE_MASK.
+      setFlags(selected[index], (oldFlags & STORED) | ((oldFlags >> Byte.SIZE) & IDLE_MASK));
+    }
   }
 }
