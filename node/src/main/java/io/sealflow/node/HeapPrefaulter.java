@@ -9,12 +9,11 @@ import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.management.JMException;
-import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +23,10 @@ import org.slf4j.LoggerFactory;
  * costs up to 8 ms for each promoted MiB (journal/window-close.md). It changes no memory contents.
  */
 final class HeapPrefaulter {
+  /** bin/sealflow has the same option, because the JVM ignores an AOT cache made without it. */
+  static final String OPENS_OPTION =
+      "--add-opens=jdk.management/com.sun.management.internal=ALL-UNNAMED";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapPrefaulter.class);
 
   /** A node with less state promotes too little to need the memory. */
@@ -120,14 +123,17 @@ final class HeapPrefaulter {
         FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   }
 
-  private static String readHeapInfo() throws JMException {
-    return String.valueOf(
-        ManagementFactory.getPlatformMBeanServer()
-            .invoke(
-                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                "gcHeapInfo",
-                null,
-                null));
+  /**
+   * Runs the diagnostic command directly, which needs {@link #OPENS_OPTION}. The platform's MBean
+   * server would take half a CPU-second to start (journal/append-cost.md).
+   */
+  static String readHeapInfo() throws ReflectiveOperationException {
+    Class<?> commands = Class.forName("com.sun.management.internal.DiagnosticCommandImpl");
+    Method getInstance = commands.getDeclaredMethod("getDiagnosticCommandMBean");
+    Method execute = commands.getDeclaredMethod("executeDiagnosticCommand", String.class);
+    getInstance.setAccessible(true);
+    execute.setAccessible(true);
+    return String.valueOf(execute.invoke(getInstance.invoke(null), "GC.heap_info"));
   }
 
   private static Range findRange(String heapInfo, String generation) {

@@ -127,6 +127,7 @@ public final class NodeJvm {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+        HeapPrefaulter.OPENS_OPTION,
         // A node is one busy thread, so it is sized alike on a machine of any core count.
         "-XX:ActiveProcessorCount=" + Math.max(2, nodes.size()),
         isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",

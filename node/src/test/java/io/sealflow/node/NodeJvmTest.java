@@ -7,6 +7,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.transport.ClusterFile;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -35,22 +36,48 @@ class NodeJvmTest {
     }
   }
 
+  static final class HeapInfo {
+    public static void main(String[] arguments) throws ReflectiveOperationException {
+      System.out.print(HeapPrefaulter.readHeapInfo());
+    }
+  }
+
   @Test
   void compiledCodeKeepsTheMessageOfAnException() throws Exception {
+    assertThat(runInNodeJvm(Divisions.class)).isEqualTo("[/ by zero]");
+  }
+
+  @Test
+  void prefaulterReadsTheAddressesOfTheGenerations() throws Exception {
+    assertThat(runInNodeJvm(HeapInfo.class)).containsPattern("(?s)DefNew .*\\[0x.*Tenured .*\\[0x");
+  }
+
+  /** The launcher creates the AOT cache, which a JVM with other module options ignores. */
+  @Test
+  void launcherHasTheModuleOptionsOfANode() throws Exception {
+    assertThat(Files.readString(Path.of("../bin/sealflow")))
+        .contains(createCommand().stream().filter(option -> option.startsWith("--add-")).toList());
+  }
+
+  private static List<String> createCommand() {
     NodeSpec worker = Simulation.createNodeSpec(1, NodeRole.WORKER);
     ClusterFile cluster =
         new ClusterFile(Path.of("cluster.yaml"), List.of(worker), Map.of("memory", "256MiB"));
-    List<String> nodeCommand = NodeJvm.createCommand(cluster, worker, 1);
+    return NodeJvm.createCommand(cluster, worker, 1);
+  }
+
+  private static String runInNodeJvm(Class<?> mainClass) throws Exception {
+    List<String> nodeCommand = createCommand();
     List<String> command =
         new ArrayList<>(nodeCommand.subList(0, nodeCommand.indexOf(NodeMain.class.getName())));
-    // The loop waits for each compilation, so the outcome does not depend on the machine's load.
-    command.addAll(List.of("-Xbatch", "-Xlog:disable", Divisions.class.getName()));
+    // A loop waits for each compilation, so the outcome does not depend on the machine's load.
+    command.addAll(List.of("-Xbatch", "-Xlog:disable", mainClass.getName()));
 
     Process process =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
 
-    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
-        .isEqualTo("[/ by zero]");
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).isZero();
+    return output;
   }
 }
