@@ -26,8 +26,12 @@ public final class ArrayArena {
   private final int maxLength;
   private final Pool<long[]> longs = new Pool<>(long[]::new, MAX_RETAINED_LONG_BYTES / Long.BYTES);
   private final Pool<int[]> ints = new Pool<>(int[]::new, MAX_RETAINED_INT_BYTES / Integer.BYTES);
+
+  // The most recently used constants, each in one array of the greatest length that it has needed.
   private final long[][] constants = new long[CACHED_CONSTANT_COUNT][];
-  private int nextConstantIndex;
+  private final long[] constantValues = new long[CACHED_CONSTANT_COUNT];
+  private final long[] constantUseTimes = new long[CACHED_CONSTANT_COUNT];
+  private long constantUseCount;
 
   public ArrayArena() {
     this(getCapacity(SIZE_CLASS_COUNT - 1));
@@ -64,15 +68,27 @@ public final class ArrayArena {
     if (!isPooled(length)) {
       return createConstant(value, length);
     }
-    for (long[] constant : constants) {
-      if (constant != null && constant[0] == value && constant.length >= length) {
-        return constant;
-      }
+    int index = 0;
+    while (index < CACHED_CONSTANT_COUNT && constantValues[index] != value) {
+      index++;
     }
-    long[] constant = createConstant(value, getCapacity(getSizeClass(length)));
-    constants[nextConstantIndex] = constant;
-    nextConstantIndex = (nextConstantIndex + 1) % CACHED_CONSTANT_COUNT;
-    return constant;
+    index = index < CACHED_CONSTANT_COUNT ? index : findOldestConstant();
+    constantUseTimes[index] = ++constantUseCount;
+    if (constantValues[index] != value
+        || constants[index] == null
+        || constants[index].length < length) {
+      constantValues[index] = value;
+      constants[index] = createConstant(value, getCapacity(getSizeClass(length)));
+    }
+    return constants[index];
+  }
+
+  private int findOldestConstant() {
+    int oldest = 0;
+    for (int index = 1; index < CACHED_CONSTANT_COUNT; index++) {
+      oldest = constantUseTimes[index] < constantUseTimes[oldest] ? index : oldest;
+    }
+    return oldest;
   }
 
   /** Makes all allocated arrays available again. */

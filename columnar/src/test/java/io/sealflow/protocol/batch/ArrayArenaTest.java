@@ -52,6 +52,15 @@ class ArrayArenaTest {
     assertThat(first).containsOnly(7);
   }
 
+  @Test
+  void frequentConstantSurvivesOtherValuesAndLengths() {
+    long[] frequent = arena.getConstant(-1, 5000);
+    for (int value = 0; value < 100; value++) {
+      arena.getConstant(value, 1 << (value % 12));
+      assertThat(arena.getConstant(-1, 1 + 50 * value)).isSameAs(frequent);
+    }
+  }
+
   private Set<long[]> allocateAndReset(int count, int length) {
     Set<long[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     for (int index = 0; index < count; index++) {

@@ -119,7 +119,12 @@ public final class LaneBuffer implements AutoCloseable {
 
   /** Returns whether the owner should remove all rows, before a lane becomes too large a batch. */
   public boolean hasLongStrings() {
-    return strings.values().stream().anyMatch(LaneStrings::hasLongStrings);
+    for (LaneStrings column : strings.values()) {
+      if (column.hasLongStrings()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -125,6 +125,10 @@ final class LaneRows {
     }
   }
 
+  int getStride() {
+    return stride;
+  }
+
   void setStride(int wordCount) {
     stride = wordCount;
   }

@@ -71,7 +71,10 @@ final class LaneStrings {
     if (references != null) {
       return createConstant(0, rowCount, arena);
     }
-    long[] sourceCodes = Arrays.stream(source.dictionary()).mapToLong(this::getOrAddCode).toArray();
+    long[] sourceCodes = new long[source.dictionary().length];
+    for (int index = 0; index < sourceCodes.length; index++) {
+      sourceCodes[index] = getOrAddCode(source.dictionary()[index]);
+    }
     if (codes.size() != dictionary.length) {
       dictionary = codes.keySet().toArray(String[]::new);
     }

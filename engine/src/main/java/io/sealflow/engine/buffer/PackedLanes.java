@@ -46,12 +46,12 @@ final class PackedLanes {
     ArrayArena arena = WRITE_ARENA.get();
     arena.reset();
     BitSet misfits = new BitSet();
-    long[][] words = pack(fields, batch, arena, misfits);
+    long[][] words = pack(fields, rows.getStride(), batch, arena, misfits);
     if (!misfits.isEmpty()) {
       misfits.stream()
           .forEach(column -> spareBits[column] = Math.min(MAX_SPARE_BITS, spareBits[column] + 1));
       repackRows(chooseFields(batch, arena), arena);
-      words = pack(fields, batch, arena, misfits);
+      words = pack(fields, rows.getStride(), batch, arena, misfits);
     }
     rows.appendRows(lanes, batch.rowCount(), words);
   }
@@ -75,8 +75,8 @@ final class PackedLanes {
 
   /** Returns the words of each row, and adds the columns that do not fit to {@code misfits}. */
   private static long[][] pack(
-      List<PackedField> format, Batch batch, ArrayArena arena, BitSet misfits) {
-    long[][] words = new long[PackedField.countWords(format)][];
+      List<PackedField> format, int wordCount, Batch batch, ArrayArena arena, BitSet misfits) {
+    long[][] words = new long[wordCount][];
     Arrays.setAll(words, _ -> arena.allocateZeros(batch.rowCount()));
     for (int index = 0; index < format.size(); index++) {
       Column column = batch.getColumn(index);
@@ -121,13 +121,15 @@ final class PackedLanes {
   }
 
   private void repackRows(List<PackedField> newFields, ArrayArena arena) {
+    int wordCount = PackedField.countWords(newFields);
     for (int lane = 0; lane < Lanes.COUNT; lane++) {
       if (rows.getRowCount(lane) > 0) {
         arena.reset();
-        rows.writeColumns(lane, pack(newFields, readLane(lane, arena), arena, new BitSet()));
+        rows.writeColumns(
+            lane, pack(newFields, wordCount, readLane(lane, arena), arena, new BitSet()));
       }
     }
     fields = newFields;
-    rows.setStride(PackedField.countWords(fields));
+    rows.setStride(wordCount);
   }
 }

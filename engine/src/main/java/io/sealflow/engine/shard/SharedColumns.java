@@ -25,6 +25,7 @@ final class SharedColumns {
   private final long[] shuffleBits;
 
   private final long anyShuffleBits;
+  private final boolean isMaskConstant;
   private final ArrayArena arena = new ArrayArena();
 
   SharedColumns(List<Member> members, Layout shuffleLayout) {
@@ -43,6 +44,7 @@ final class SharedColumns {
     shuffleBits =
         streams.stream().mapToLong(stream -> shuffleLayout.getMaskBits(List.of(stream))).toArray();
     anyShuffleBits = shuffleLayout.getMaskBits(streams);
+    isMaskConstant = Arrays.stream(shuffleBits).distinct().count() == 1;
   }
 
   List<Member> getMembers() {
@@ -83,7 +85,7 @@ final class SharedColumns {
 
   private Column createMask(Batch shuffled) {
     int rowCount = shuffled.rowCount();
-    if (Arrays.stream(shuffleBits).allMatch(bits -> bits == shuffleBits[0])) {
+    if (isMaskConstant) {
       return new Column(
           FieldType.INT64,
           arena.getConstant(-1L >>> -members.size(), rowCount),

@@ -339,7 +339,11 @@ public final class StateCache implements AutoCloseable {
 
   /** Returns the heap of the partitions that a snapshot would write. */
   public long estimateDirtyBytes() {
-    return tables.stream().mapToLong(stored -> stored.table.getStore().estimateDirtyBytes()).sum();
+    long byteCount = 0;
+    for (StoredPartitions stored : tables) {
+      byteCount += stored.table.getStore().estimateDirtyBytes();
+    }
+    return byteCount;
   }
 
   /** Does a slice of work that changes no result, and returns false if none is due. */

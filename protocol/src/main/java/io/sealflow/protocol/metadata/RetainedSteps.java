@@ -17,6 +17,9 @@ final class RetainedSteps {
   private final @Nullable SealStep[] cache = new SealStep[CACHE_SIZE];
   private long byteCount;
 
+  /** No retained step has a greater number. */
+  private long maxNumber = Long.MIN_VALUE;
+
   int getCount() {
     return encodedSteps.size();
   }
@@ -30,7 +33,8 @@ final class RetainedSteps {
   }
 
   @Nullable SealStep getStep(long number) {
-    EncodedStep encoded = encodedSteps.get(number);
+    // Each idle shard asks for the next step in every quantum.
+    EncodedStep encoded = number > maxNumber ? null : encodedSteps.get(number);
     if (encoded == null) {
       return null;
     }
@@ -65,6 +69,7 @@ final class RetainedSteps {
 
   private void putStep(long number, EncodedStep step) {
     encodedSteps.put(number, step);
+    maxNumber = Math.max(maxNumber, number);
     byteCount += step.bytes().length;
   }
 }
