@@ -209,10 +209,15 @@ final class JournalFiles {
     }
   }
 
-  /** Spill files and checkpoints share the disk, so a nearly full one gets the space back. */
+  /**
+   * Spill files and checkpoints share the disk, so a nearly full one gets the space back. As in the
+   * {@link CreditPolicy}, the workers' growth counts only as far as this journal's entries could
+   * cause it: their unused caches may exceed the whole disk (journal/disk-writes.md).
+   */
   private int getMaxFreeFileCount() {
     DiskClaim claim = directory.getClaims().getTotalClaim();
-    long workerBytes = claim.checkpointBytes() + claim.growthBytes() + claim.shardBytes();
+    long growthBytes = Math.min(claim.growthBytes(), getUsedBytes() / 2);
+    long workerBytes = claim.checkpointBytes() + growthBytes + claim.shardBytes();
     return directory.getFreeBytes() - workerBytes > 2 * reserveBytes ? MAX_FREE_FILES : 1;
   }
 

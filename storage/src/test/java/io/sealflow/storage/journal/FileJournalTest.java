@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
@@ -16,8 +17,10 @@ import io.sealflow.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -150,6 +153,22 @@ class FileJournalTest {
 
     assertThat(node.getContext().disk().getFreeBytes())
         .isGreaterThan(2 * JournalSettings.SMALL.reserveBytes());
+  }
+
+  @Test
+  void reusesItsFilesAlthoughTheWorkersUnusedCachesExceedTheDisk() {
+    long diskBytes = 200L * FILE_BYTES;
+    node.getDisk().setCapacityBytes(diskBytes);
+    node.getContext().disk().getClaims().setOwnClaim(new DiskClaim(1, 0, 0, diskBytes, 0, 0));
+    Set<String> fileNames = new HashSet<>();
+    for (long offset = 0; offset < 3000; offset++) {
+      journal.append(LOG, offset, offset, createEntry(offset, 1000));
+      journal.dropPrefix(LOG, offset - offset % 300);
+      simulation.runFor(Duration.ofMillis(5));
+      fileNames.addAll(node.getDisk().getFileSizes().keySet());
+    }
+    // The 300 entries between two truncations fill 12 files, and all entries 112.
+    assertThat(fileNames).hasSizeLessThan(20);
   }
 
   @Test
