@@ -98,6 +98,7 @@ final class ShardSnapshots {
         sections,
         tables,
         cache,
+        spillDirectory.getFeatureLevel(),
         output);
   }
 

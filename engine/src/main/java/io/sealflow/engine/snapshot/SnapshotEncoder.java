@@ -23,6 +23,7 @@ public final class SnapshotEncoder implements SnapshotWriter {
   public record OwnedTable(Section.Owner owner, NamedTable named) {}
 
   private final DataOutput output;
+  private final int featureLevel;
   private final SlicedIo slices;
   private final List<TableSnapshot> tableSnapshots = new ArrayList<>();
   private boolean isBlocking = true;
@@ -33,8 +34,10 @@ public final class SnapshotEncoder implements SnapshotWriter {
       List<Supplier<SnapshotFormat.Contents>> sections,
       List<OwnedTable> tables,
       StateCache cache,
+      int featureLevel,
       DataOutput output)
       throws IOException {
+    this.featureLevel = featureLevel;
     this.output = output;
     output.writeInt(SnapshotFormat.VERSION);
     Batches.writeBytes(SnapshotFormat.HEADER_CODEC.encode(header), output);
@@ -89,7 +92,7 @@ public final class SnapshotEncoder implements SnapshotWriter {
       }
 
       int tableIndex = tableSnapshots.size();
-      tableSnapshots.add(new TableSnapshot(named, block -> writeBlock(tableIndex, block)));
+      tableSnapshots.add(new TableSnapshot(named, featureLevel, block -> writeBlock(tableIndex, block)));
       StoredTable stored = new StoredTable(members, tableSnapshots.getLast().getFiles());
       Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(stored), output);
     }

@@ -7,6 +7,7 @@ import io.sealflow.operators.state.StateCache;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StateExecutors;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.store.budget.NodeBudget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -38,6 +39,7 @@ class SnapshotFormatTest {
             List.of(),
             new StateCache(
                 TestDisks.createDisk(), new NodeBudget(Long.MAX_VALUE), StateExecutors.INLINE),
+            SoftwareRelease.CURRENT.maxLevel(),
             new DataOutputStream(bytes))
         .complete();
     var input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));

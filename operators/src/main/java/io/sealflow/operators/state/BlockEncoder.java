@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * needs.
  *
  * <pre>
- * block:   windowPartitionCount(4) bytes(batch of keys and words) objects...
+ * block:   [{@link DerivedColumns}] windowPartitionCount(4) bytes(batch of keys and words) objects...
  * objects: bytes((row(4) object)...)               one list for each object of a slot
  * object:  [-fragmentCount(4) firstFragment(4)] bytes(rest of the value)
  * fragment: -1(4) byte...                          precedes its block
@@ -38,20 +39,22 @@ final class BlockEncoder {
   private final PartitionTable table;
   private final SlotStore store;
   private final List<StoredWords> components;
-  private final int wordColumnCount;
   private final boolean hasFiles;
   private final List<Codec<Object>> codecs;
   private final BatchEncoder encoder = new BatchEncoder(0);
-  private long[] values = {};
+  private final boolean derivesColumns;
+  private final long[][] words;
   private long[] presence = {};
 
-  BlockEncoder(List<NamedTable> sharers, boolean hasFiles) {
+  BlockEncoder(List<NamedTable> sharers, boolean hasFiles, int featureLevel) {
     this.hasFiles = hasFiles;
     table = sharers.getFirst().table();
     store = table.getStore();
     components = StoredWords.assignColumns(sharers);
-    wordColumnCount = components.stream().mapToInt(words -> words.getMasks().size()).sum();
+    int wordColumnCount = components.stream().mapToInt(words -> words.getMasks().size()).sum();
     codecs = sharers.getFirst().layout().getCodecs();
+    derivesColumns = featureLevel >= DerivedColumns.FEATURE_LEVEL;
+    words = new long[wordColumnCount + (hasFiles ? 1 : 0)][0];
   }
 
   /**
@@ -66,12 +69,15 @@ final class BlockEncoder {
             slots,
             objectBytes.stream().map(DataOutputStream::new).toList(),
             new ObjectFragments(sink));
+    int[] writtenSlots = Arrays.copyOf(slots, slotCount);
+    gatherWords(writtenSlots);
+    byte[] prefix = derivesColumns ? DerivedColumns.removeColumns(words, slotCount) : new byte[0];
     List<byte[]> parts = new ArrayList<>();
-    parts.add(encodeKeysAndWords(window, Arrays.copyOf(slots, slotCount)));
+    parts.add(encodeKeysAndWords(window, writtenSlots));
     objectBytes.forEach(bytes -> parts.add(bytes.toByteArray()));
     int byteCount = parts.stream().mapToInt(part -> Integer.BYTES + part.length).sum();
-    ByteBuffer block = ByteBuffer.allocate(Integer.BYTES + byteCount);
-    block.putInt(window.getLiveCount());
+    ByteBuffer block = ByteBuffer.allocate(prefix.length + Integer.BYTES + byteCount);
+    block.put(prefix).putInt(window.getLiveCount());
     parts.forEach(part -> block.putInt(part.length).put(part));
     sink.writeBlock(block.array());
     return slotCount;
@@ -111,42 +117,49 @@ final class BlockEncoder {
   }
 
   private byte[] encodeKeysAndWords(WindowTable window, int[] slots) {
-    if (values.length < slots.length) {
-      values = new long[slots.length];
-      presence = new long[slots.length];
-    }
     Batch keys = table.readKeys(window, slots);
-    encoder.beginBatch(slots.length, keys.columns().size() + wordColumnCount + (hasFiles ? 1 : 0));
+    encoder.beginBatch(slots.length, keys.columns().size() + words.length);
     keys.columns().forEach(column -> encoder.writeColumn(column, null, 0));
-    Slots located = new Slots(store, slots);
-    components.forEach(component -> writeColumns(component, located));
-    if (hasFiles) {
-      for (int row = 0; row < slots.length; row++) {
-        values[row] = store.flags.hasFlag(slots[row], CacheFlags.STORED) ? 1 : 0;
-      }
+    for (long[] values : words) {
       encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
     }
     return encoder.endBatch();
+  }
+
+  /** Fills {@link #words}. */
+  private void gatherWords(int[] slots) {
+    if (presence.length < slots.length) {
+      presence = new long[slots.length];
+      Arrays.setAll(words, _ -> new long[slots.length]);
+    }
+    Slots located = new Slots(store, slots);
+    int column = 0;
+    for (StoredWords component : components) {
+      gatherColumns(component, located, column);
+      column += component.getMasks().size();
+    }
+    for (int row = 0; hasFiles && row < slots.length; row++) {
+      words[column][row] = store.flags.hasFlag(slots[row], CacheFlags.STORED) ? 1 : 0;
+    }
   }
 
   /**
    * A row in which the component has no partition repeats the values of one in which it has, except
    * for the presence flag. Its zeros would widen every column of times to 41 bits.
    */
-  private void writeColumns(StoredWords component, Slots slots) {
-    int rowCount = slots.getCount();
+  private void gatherColumns(StoredWords component, Slots slots, int firstColumn) {
     StateLayout.Flag flag = component.getPresenceFlag();
     int presentRow = findPresence(flag, slots);
-    component
-        .getMasks()
-        .forEach(
-            (word, mask) -> {
-              slots.gatherWord(word, values);
-              long flagMask = flag != null && flag.word() == word ? flag.mask() : 0;
-              long filler = values[presentRow] & mask & ~flagMask;
-              selectValues(values, mask, presence, filler, rowCount);
-              encoder.writeColumn(Column.of(FieldType.INT64, values), null, 0);
-            });
+    int column = firstColumn;
+    for (Map.Entry<Integer, Long> entry : component.getMasks().entrySet()) {
+      int word = entry.getKey();
+      long mask = entry.getValue();
+      long[] values = words[column++];
+      slots.gatherWord(word, values);
+      long flagMask = flag != null && flag.word() == word ? flag.mask() : 0;
+      long filler = values[presentRow] & mask & ~flagMask;
+      selectValues(values, mask, presence, filler, slots.getCount());
+    }
   }
 
   /** Sets {@link #presence} to -1 or 0 for each row. Returns a row with -1, if there is one. */

@@ -96,6 +96,7 @@ public final class BlockRestorer {
     }
     arena.reset();
     ByteBuffer block = ByteBuffer.wrap(bytes);
+    DerivedColumns derived = DerivedColumns.readPrefix(block);
     int storedWindowSize = block.getInt();
     Batch batch = BatchDecoder.decode(readPart(block), arena);
     List<@Nullable Object @Nullable []> objects = new ArrayList<>();
@@ -103,7 +104,11 @@ public final class BlockRestorer {
       objects.add(decodeObjects(readPart(block), objects.size(), batch.rowCount()));
     }
     fragments.clear();
-    List<Column> words = batch.columns().subList(keyColumns.length, batch.columns().size());
+    List<Column> words =
+        derived.restoreColumns(
+            batch.columns().subList(keyColumns.length, batch.columns().size()),
+            batch.rowCount(),
+            arena);
     restoreRows(
         new StateBlock(batch.project(keyColumns), new Batch(batch.rowCount(), words), objects),
         (int) (storedWindowSize * sizeRatio),

@@ -1,6 +1,7 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +47,9 @@ public record NamedTable(String name, PartitionTable table, StateLayout layout) 
     return describeSharers(List.of(this)).getFirst();
   }
 
-  /** Starts a snapshot of this component's state alone. */
+  /** Starts a snapshot of this component's state alone, which only this release reads. */
   public TableSnapshot startSnapshot(TableSnapshot.BlockSink sink) {
-    return new TableSnapshot(List.of(this), sink);
+    return new TableSnapshot(List.of(this), SoftwareRelease.CURRENT.maxLevel(), sink);
   }
 
   /** Returns a reader of all partitions of blocks with the description {@code stored}. */

@@ -51,12 +51,12 @@ public final class TableSnapshot implements AutoCloseable {
   private @Nullable Exception failure;
 
   /** Starts a snapshot of {@code sharers}, whose one table must have no other snapshot open. */
-  public TableSnapshot(List<NamedTable> sharers, BlockSink sink) {
+  public TableSnapshot(List<NamedTable> sharers, int featureLevel, BlockSink sink) {
     PartitionTable table = sharers.getFirst().table();
     this.sink = sink;
     store = table.getStore();
     files = store.stored == null ? null : store.stored.describeFiles();
-    encoder = new BlockEncoder(sharers, files != null);
+    encoder = new BlockEncoder(sharers, files != null, featureLevel);
     blockSlotCount = encoder.getMaxSlotCount();
     pendingBits = new long[Math.ceilDiv(store.getSlotNumberLimit(), Long.SIZE)];
     Arrays.fill(pendingBits, -1);
