@@ -6,6 +6,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SlicedIo;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.engine.StateStatistics;
@@ -21,6 +22,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Drives the only stage of a pipeline as a worker does, and checks after every call that its state
@@ -85,6 +87,15 @@ final class MonitoredEngine implements AutoCloseable {
       isComplete = engine.continueStep();
       endCall(budget.awaitsEvictionSpaceInStep(disk, this::getStateBytes));
     }
+  }
+
+  /** Returns the size of the state file of a checkpoint. */
+  int measureCheckpointBytes() throws IOException {
+    Settlement settlement = engine.settleState(Set.of());
+    while (!settlement.proceed()) {}
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    engine.writeSnapshot(new DataOutputStream(snapshot)).complete();
+    return snapshot.size();
   }
 
   void restart() throws IOException {

@@ -178,6 +178,11 @@ final class FoldedLanes implements AutoCloseable {
     return SlicedTask.forEachLane(lanes, this::applyLane, this::finishLanes);
   }
 
+  /** Returns whether the average lane has enough rows for a batch of its own. */
+  boolean hasManyRows() {
+    return lanes.getRowCount() >= Lanes.COUNT * MIN_LANE_ROW_COUNT;
+  }
+
   boolean hasRunner(Predicate<TaskRunner> predicate) {
     return runners.stream().anyMatch(predicate);
   }

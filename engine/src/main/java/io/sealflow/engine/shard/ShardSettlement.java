@@ -29,8 +29,10 @@ final class ShardSettlement implements Settlement {
     this.evictState = evictState;
     Predicate<TaskRunner> isSelected = runner -> components.contains(runner.getTask().getName());
     for (FoldedLanes lanes : inputs.getFoldedLanes()) {
-      if (lanes.hasRunner(
-          isSelected.or(runner -> runner.getTask().component() instanceof Component.Custom))) {
+      // Many rows fold into fewer partitions, and each checkpoint would write them again.
+      if (lanes.hasManyRows()
+          || lanes.hasRunner(
+              isSelected.or(runner -> runner.getTask().component() instanceof Component.Custom))) {
         phases.add(lanes::applyAllRows);
       }
     }

@@ -99,7 +99,7 @@ public interface StageEngine extends AutoCloseable {
    * later output. Until the result has ended, the engine pauses as for a blocking snapshot.
    *
    * <p>Custom components always get their collected rows, so that a checkpoint that follows holds
-   * no poison record among those.
+   * no poison record among those. Others get them if they are many, which shrinks a checkpoint.
    */
   Settlement settleState(Set<String> components);
 
