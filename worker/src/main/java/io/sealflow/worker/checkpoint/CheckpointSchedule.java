@@ -4,8 +4,8 @@ import io.sealflow.protocol.env.EventLoop;
 import java.time.Duration;
 
 /**
- * Decides when a replica takes a checkpoint. Writing one costs CPU time, and postponing one keeps
- * input on disk, so the interval follows both the cost and the amount of input.
+ * Decides when a replica takes a checkpoint. Writing one costs CPU time and disk traffic, and
+ * postponing one keeps input on disk, so the interval follows both the costs and the amount of input.
  */
 final class CheckpointSchedule {
   /** A busy node spends about 1/30 of its time on checkpoints, within the limits below. */
@@ -18,16 +18,33 @@ final class CheckpointSchedule {
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
 
+  /** A large state file is written again once the input is this many times its size. */
+  private static final int INPUT_BYTES_PER_FILE_BYTE = 8;
+
+  private static final long LARGE_FILE_BYTES = 256 << 10;
+
+  /**
+   * A large state file waits for that input for at most this many intervals, because a recovery
+   * replays it. journal/disk-writes.md has the bytes that a greater factor would save.
+   */
+  private static final int MAX_LARGE_FILE_FACTOR = 2;
+
   /** After this many checkpoints with less input each, the input counts as sparse. */
   private static final int MIN_SMALL_CHECKPOINT_COUNT = 4;
 
   private static final long SMALL_INPUT_BYTES = 64 << 10;
 
+  /** Longer than a second, because a stage behind seals of seconds gets its input in bursts. */
+  private static final long STOPPED_INPUT_NANOS = Duration.ofMillis(1250).toNanos();
+
   private final EventLoop loop;
   private final long intervalNanos;
   private long lastNanos;
   private long costNanos;
+  private long fileBytes;
   private long lastReceivedBytes;
+  private long currentReceivedBytes;
+  private long lastInputNanos;
   private int smallCheckpointCount;
   private double jitter;
 
@@ -35,14 +52,16 @@ final class CheckpointSchedule {
 
     this.loop = loop;
     intervalNanos = interval.toNanos();
-    recordCheckpoint(0, 0);
+    lastInputNanos = loop.getMonotonicNanos();
+    recordCheckpoint(0, 0, 0);
   }
 
   long getCostNanos() {
     return costNanos;
   }
 
-  void recordCheckpoint(long durationNanos, long receivedBytes) {
+  void recordCheckpoint(long durationNanos, long newFileBytes, long receivedBytes) {
+    fileBytes = newFileBytes;
     lastNanos = loop.getMonotonicNanos();
     costNanos = durationNanos;
     smallCheckpointCount = hasSmallInput(receivedBytes) ? smallCheckpointCount + 1 : 0;
@@ -58,13 +77,11 @@ final class CheckpointSchedule {
    * @param isUrgent whether input has stopped, or space is short here or on a server
    */
   boolean isDue(long nodeCostNanos, long receivedBytes, boolean isUrgent) {
-    long shortNanos = intervalNanos / URGENT_INTERVAL_DIVISOR;
     // A replay reads fast too, and must not spend a larger share of its time on checkpoints.
-    long minNanos =
-        receivedBytes - lastReceivedBytes >= URGENT_INPUT_BYTES ? shortNanos : intervalNanos;
+    long minNanos = getMinIntervalNanos(receivedBytes - lastReceivedBytes);
     long targetNanos =
         isUrgent
-            ? shortNanos
+            ? intervalNanos / URGENT_INTERVAL_DIVISOR
             : Math.clamp(
                 nodeCostNanos * TARGET_COST_FACTOR, minNanos, intervalNanos * MAX_INTERVAL_FACTOR);
 
@@ -72,9 +89,25 @@ final class CheckpointSchedule {
     return (double) elapsedNanos >= jitter * Math.max(targetNanos, nodeCostNanos * MIN_COST_FACTOR);
   }
 
-  /** Returns whether the input is so sparse that a pause in it is no sign of backpressure. */
-  boolean isInputSparse(long receivedBytes) {
-    return smallCheckpointCount > MIN_SMALL_CHECKPOINT_COUNT && hasSmallInput(receivedBytes);
+  private long getMinIntervalNanos(long inputBytes) {
+    if (fileBytes >= LARGE_FILE_BYTES && inputBytes < fileBytes * INPUT_BYTES_PER_FILE_BYTE) {
+      return intervalNanos * MAX_LARGE_FILE_FACTOR;
+    }
+    return inputBytes >= URGENT_INPUT_BYTES ? intervalNanos / URGENT_INTERVAL_DIVISOR : intervalNanos;
+  }
+
+  void recordInput(long receivedBytes) {
+    if (receivedBytes != currentReceivedBytes) {
+      currentReceivedBytes = receivedBytes;
+      lastInputNanos = loop.getMonotonicNanos();
+    }
+  }
+
+  /** Returns whether the input has paused, and is not so sparse that it does so anyway. */
+  boolean hasInputStopped() {
+    boolean isSparse =
+        smallCheckpointCount > MIN_SMALL_CHECKPOINT_COUNT && hasSmallInput(currentReceivedBytes);
+    return !isSparse && loop.getMonotonicNanos() - lastInputNanos >= STOPPED_INPUT_NANOS;
   }
 
   private boolean hasSmallInput(long receivedBytes) {

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Checkpointer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Checkpointer.class);
 
-  private static final int IDLE_TICKS = 5;
   private static final int CLEANUP_TICKS = 6;
 
   /** A running replica. */
@@ -105,8 +104,6 @@ public final class Checkpointer {
   private @Nullable Candidate durableCandidate;
   private List<OutputPosition> checkpointedOutputs;
   private Frontier checkpointedFrontier;
-  private long lastReceivedBytes;
-  private int idleTickCount;
   private int ticksSinceCleanup;
   private boolean isDue;
 
@@ -196,8 +193,7 @@ public final class Checkpointer {
   public void onTick(long nodeCostNanos, boolean isDiskShort, boolean isSuspended) {
     this.isSuspended = isSuspended;
     long receivedBytes = target.getReceivedBytes();
-    idleTickCount = receivedBytes == lastReceivedBytes ? idleTickCount + 1 : 0;
-    lastReceivedBytes = receivedBytes;
+    schedule.recordInput(receivedBytes);
     ticksSinceCleanup++;
     if (!server.isPinned()) {
       installCandidate();
@@ -205,7 +201,7 @@ public final class Checkpointer {
     boolean isUrgent =
         isDiskShort
             || context.feeds().hasFullServer()
-            || (idleTickCount >= IDLE_TICKS && !schedule.isInputSparse(receivedBytes));
+            || schedule.hasInputStopped();
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
         (isUrgent || !context.isSwitching())
@@ -390,7 +386,7 @@ public final class Checkpointer {
     if (isComplete) {
       target.getCheckpointPermit().release();
       snapshot = null;
-      schedule.recordCheckpoint(snapshotNanos, target.getReceivedBytes());
+      schedule.recordCheckpoint(snapshotNanos, pendingFileBytes, target.getReceivedBytes());
       finishSnapshot(current);
     }
   }
