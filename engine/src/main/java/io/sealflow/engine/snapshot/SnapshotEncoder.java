@@ -92,7 +92,8 @@ public final class SnapshotEncoder implements SnapshotWriter {
       }
 
       int tableIndex = tableSnapshots.size();
-      tableSnapshots.add(new TableSnapshot(named, featureLevel, block -> writeBlock(tableIndex, block)));
+      tableSnapshots.add(
+          new TableSnapshot(named, featureLevel, block -> writeBlock(tableIndex, block)));
       StoredTable stored = new StoredTable(members, tableSnapshots.getLast().getFiles());
       Batches.writeBytes(SnapshotFormat.TABLE_CODEC.encode(stored), output);
     }

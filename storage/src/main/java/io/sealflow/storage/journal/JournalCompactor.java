@@ -33,7 +33,7 @@ final class JournalCompactor {
     if (recycling || oldest == null) {
       return;
     }
-    if (space.needsCompaction()) {
+    if (space.needsCompaction(oldest)) {
       copyLiveRecords(oldest);
     }
     if (oldest.liveBytes == 0) {

@@ -13,6 +13,9 @@ final class JournalSpace implements CreditPolicy.Growth {
   /** Beyond its limit, the index still takes one part in this many for the logs' shares. */
   private static final int RECORD_SHARE_DIVISOR = 4;
 
+  /** Copying a file of which one part in this many is live adds at most that part to the writes. */
+  private static final int SPARSE_FILE_DIVISOR = 64;
+
   private static final int MIN_SHARE_RECORD_COUNT = 16;
 
   /** How far the entries in flight may take the leading logs beyond their limit. */
@@ -117,13 +120,16 @@ final class JournalSpace implements CreditPolicy.Growth {
   }
 
   /**
-   * Returns whether live records should be copied: while there is more garbage than live data,
-   * which keeps the copied bytes proportional to the appended ones, or more than headroom, so that
-   * garbage alone withdraws no credit.
+   * Returns whether the live records of {@code file} should be copied: while there is more garbage
+   * than live data, which keeps the copied bytes proportional to the appended ones, or more than
+   * headroom, so that garbage alone withdraws no credit. A few records pin no further files.
    */
-  boolean needsCompaction() {
-    return garbageBytes
-        > 2L * fileBytes + Math.clamp(creditPolicy.getHeadroomBytes(), 0, liveBytes);
+  boolean needsCompaction(JournalFile file) {
+    long maxGarbageBytes =
+        file.liveBytes <= fileBytes / SPARSE_FILE_DIVISOR
+            ? 0
+            : Math.clamp(creditPolicy.getHeadroomBytes(), 0, liveBytes);
+    return garbageBytes > 2L * fileBytes + maxGarbageBytes;
   }
 
   /** Measures again, also in an idle journal, because other nodes write to the same disk. */

@@ -139,6 +139,21 @@ class FileJournalTest {
   }
 
   @Test
+  void fewOldEntriesDoNotDoubleTheFiles() {
+    for (long offset = 0; offset < 4000; offset++) {
+      journal.append(LOG, offset, offset, createEntry(offset, 1000));
+      if (offset % 100 == 0) {
+        journal.append(OTHER_LOG, offset / 100, 0, createEntry(offset, 8));
+      }
+      journal.dropPrefix(LOG, offset - 1000);
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    // The retained entries fill 39 files.
+    assertThat(node.getDisk().getUsedBytes()).isLessThan(50L * FILE_BYTES);
+    assertThat(readValue(OTHER_LOG, 0)).isZero();
+  }
+
+  @Test
   void deletesItsFreeFilesWhenOtherDataFillsTheDisk() {
     for (long offset = 0; offset < 1500; offset++) {
       journal.append(LOG, offset, offset, createEntry(offset, 1000));

@@ -5,7 +5,8 @@ import java.time.Duration;
 
 /**
  * Decides when a replica takes a checkpoint. Writing one costs CPU time and disk traffic, and
- * postponing one keeps input on disk, so the interval follows both the costs and the amount of input.
+ * postponing one keeps input on disk, so the interval follows both the costs and the amount of
+ * input.
  */
 final class CheckpointSchedule {
   /** A busy node spends about 1/30 of its time on checkpoints, within the limits below. */
@@ -93,7 +94,9 @@ final class CheckpointSchedule {
     if (fileBytes >= LARGE_FILE_BYTES && inputBytes < fileBytes * INPUT_BYTES_PER_FILE_BYTE) {
       return intervalNanos * MAX_LARGE_FILE_FACTOR;
     }
-    return inputBytes >= URGENT_INPUT_BYTES ? intervalNanos / URGENT_INTERVAL_DIVISOR : intervalNanos;
+    return inputBytes >= URGENT_INPUT_BYTES
+        ? intervalNanos / URGENT_INTERVAL_DIVISOR
+        : intervalNanos;
   }
 
   void recordInput(long receivedBytes) {

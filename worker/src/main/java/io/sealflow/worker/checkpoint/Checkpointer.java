@@ -198,10 +198,7 @@ public final class Checkpointer {
     if (!server.isPinned()) {
       installCandidate();
     }
-    boolean isUrgent =
-        isDiskShort
-            || context.feeds().hasFullServer()
-            || schedule.hasInputStopped();
+    boolean isUrgent = isDiskShort || context.feeds().hasFullServer() || schedule.hasInputStopped();
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
         (isUrgent || !context.isSwitching())
