@@ -79,6 +79,15 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean isUpToDate(LogId log) {
+    boolean isUpToDate = false;
+    for (CommittedLogs role : roles) {
+      isUpToDate |= role.isUpToDate(log);
+    }
+    return isUpToDate && isRegistered;
+  }
+
+  @Override
   public long getCommittedOffset(LogId log) {
     long offset = 0;
     for (int index = 0; isRegistered && index < roles.length; index++) {

@@ -162,6 +162,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   @Override
+  public boolean isUpToDate(LogId log) {
+    return resources.computedLogs().isUpToDate(log);
+  }
+
+  @Override
   public boolean isStopped(LogId log) {
     return resources.computedLogs().isStopped(log);
   }

@@ -267,7 +267,8 @@ public final class FeedClient implements Feeds {
     }
     ticksSinceRound = 0;
     roundCount++;
-    List.copyOf(readers.values()).forEach(reader -> reader.onRound(roundCount));
+    boolean hasFullServer = hasFullServer();
+    List.copyOf(readers.values()).forEach(reader -> reader.onRound(roundCount, hasFullServer));
     sessions.values().forEach(FeedSession::completeRound);
   }
 }

@@ -21,8 +21,8 @@ final class FeedSession {
   /** The gap between two parts of a frame that still counts as one transfer. */
   private static final int TRANSFER_GAP_TICKS = 4;
 
-  /** A server that answers but has had nothing to send is polled once in this many rounds. */
-  private static final int ROUNDS_PER_IDLE_POLL = 4;
+  /** The interval between the polls of a server that answers, and that no reader waits for. */
+  static final int MAX_POLL_INTERVAL_TICKS = 4;
 
   private final FeedClient client;
   private final Peer server;
@@ -32,7 +32,7 @@ final class FeedSession {
   private boolean isPollDue;
   private boolean isAnswerAwaited;
   private int unansweredRounds;
-  private int roundsWithoutData;
+  private int ticksSincePoll;
   private long periodMillis;
   private long partialFramePosition;
   private int remainingTransferTicks;
@@ -70,6 +70,7 @@ final class FeedSession {
 
   /** A stream is not idle while the server's answers wait behind a frame that is arriving. */
   void countTick() {
+    ticksSincePoll++;
     long position = isAnswerAwaited ? server.getPartialFramePosition() : 0;
     remainingTransferTicks =
         position > partialFramePosition
@@ -91,13 +92,11 @@ final class FeedSession {
   }
 
   void onData(Data data) {
-    roundsWithoutData = 0;
     recordAnswer();
     forStream(data.streamId(), stream -> stream.onData(data));
   }
 
   void onFragment(Fragment fragment) {
-    roundsWithoutData = 0;
     recordAnswer();
     forStream(fragment.streamId(), stream -> stream.onFragment(fragment));
   }
@@ -116,19 +115,18 @@ final class FeedSession {
   }
 
   void completeRound() {
-    roundsWithoutData++;
     isPollDue |= hasStreams() && !maySkipPoll();
     flushPoll();
+    // The next chunk of a steady stream replaces the answer to a skipped poll.
+    isAnswerAwaited |= streams.values().stream().anyMatch(ReaderStream::isSteady);
     if (isAnswerAwaited) {
       unansweredRounds++;
     }
   }
 
   private boolean maySkipPoll() {
-    return roundsWithoutData > 2
-        && roundsWithoutData % ROUNDS_PER_IDLE_POLL != 0
+    return ticksSincePoll + client.getRoundTicks() <= MAX_POLL_INTERVAL_TICKS
         && !isAnswerAwaited
-        && client.getRoundTicks() == 1
         && streams.values().stream().allMatch(ReaderStream::mayPollRarely);
   }
 
@@ -143,11 +141,11 @@ final class FeedSession {
     server.send(new Poll(pendingOpens, demands, client.getServerCount()));
     pendingOpens = new ArrayList<>();
     isPollDue = false;
+    ticksSincePoll = 0;
     isAnswerAwaited = true;
   }
 
   void requestPoll() {
-    roundsWithoutData = 0;
     isPollDue = true;
     client.scheduleFlush();
   }

@@ -309,15 +309,21 @@ final class LogRoutes {
   /**
    * Returns the positions to probe on each node. Unless slow servers are avoided, the logs that are
    * advancing on their preferred replica are not probed, nor those that only wait for that
-   * replica's scheduler, as {@code isQueued} tells by node.
+   * replica's scheduler, as {@code isQueued} tells by node. No log is probed whose preferred
+   * replica {@code isUpToDate}, unless another has reported an entry that has not arrived.
    */
-  Map<Integer, Positions> beginProbeRound(IntPredicate isQueued) {
+  Map<Integer, Positions> beginProbeRound(IntPredicate isQueued, IntPredicate isUpToDate) {
     for (Route route : routes) {
+      boolean isConfirmed =
+          isServedByFirstReplica(route)
+              && route.maxReportedOffset <= route.offset
+              && isUpToDate.test(route.server.get(0));
       route.isProbed =
-          avoidsSlowServers
-              || (route.offset == route.probeRoundOffset
-                  && (route.server.isEmpty() || !isQueued.test(route.server.get(0))))
-              || !(route.replicas.isEmpty() || isServedByFirstReplica(route));
+          !isConfirmed
+              && (avoidsSlowServers
+                  || (route.offset == route.probeRoundOffset
+                      && (route.server.isEmpty() || !isQueued.test(route.server.get(0))))
+                  || !(route.replicas.isEmpty() || isServedByFirstReplica(route)));
       route.probeRoundOffset = route.offset;
       if (!route.isProbed) {
         Arrays.fill(route.latestOffsets, FeedMessages.UNAVAILABLE);

@@ -22,6 +22,19 @@ final class ReaderStream {
 
   private static final int RECENT_CHUNK_TICKS = 8;
 
+  /** A server needs up to a second to find that a new stream lags. */
+  private static final int MIN_SETTLED_TICKS = 16;
+
+  /** The longest interval of the polls, and the time for an answer. */
+  private static final int MAX_STATUS_AGE_TICKS = FeedSession.MAX_POLL_INTERVAL_TICKS + 1;
+
+  /** Longer than the gaps between the chunks of a server that has become slow. */
+  private static final int RECENTLY_STEADY_TICKS = 64;
+
+  // A stream is steady after this many ticks without a longer gap between its chunks.
+  private static final int MIN_STEADY_TICKS = 6;
+  private static final int MAX_STEADY_GAP_TICKS = 2;
+
   /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
   private record ReceivedChunk(ChunkBuffer.@Nullable Entry<FeedChunk> chunk, long sizeBytes) {}
 
@@ -44,7 +57,12 @@ final class ReaderStream {
   private int unreportedRangeCount;
   private boolean isLagging;
   private boolean isTransferring;
+  private boolean isServerUpToDate;
+  private long ageTicks;
+  private long statusTick;
+  private long steadyTick;
   private long idleTicks;
+  private long activeTicks;
   private Backlog backlog = Backlog.NONE;
   private boolean isOpen = true;
 
@@ -87,8 +105,28 @@ final class ReaderStream {
   }
 
   void countTick(boolean isFrameArriving) {
+    ageTicks++;
     isTransferring = isFrameArriving;
     idleTicks = isFrameArriving ? 0 : idleTicks + 1;
+    activeTicks = idleTicks > MAX_STEADY_GAP_TICKS ? 0 : activeTicks + 1;
+    steadyTick = isSteady() ? ageTicks : steadyTick;
+  }
+
+  boolean isSteady() {
+    return activeTicks >= MIN_STEADY_TICKS;
+  }
+
+  private boolean isSettled() {
+    return isOpen && ageTicks >= MIN_SETTLED_TICKS;
+  }
+
+  /** Also holds for a new stream, whose rate is not known yet. */
+  boolean wasRecentlySteady() {
+    return ageTicks - steadyTick < RECENTLY_STEADY_TICKS;
+  }
+
+  boolean isServerUpToDate() {
+    return isServerUpToDate && isSettled() && ageTicks - statusTick <= MAX_STATUS_AGE_TICKS;
   }
 
   /** Returns whether a chunk may be on its way, given that it can take {@code timeoutTicks}. */
@@ -181,6 +219,8 @@ final class ReaderStream {
   /** After a loss, the reader's next round opens a replacement. */
   void onStatus(StreamStatus status) {
     isLagging = status.isLagging();
+    isServerUpToDate = status.isServerUpToDate();
+    statusTick = ageTicks;
     backlog = status.backlog();
     if (status.entryCount() == FeedMessages.UNKNOWN_STREAM
         || status.entryCount() > receivedEntryCount
@@ -255,6 +295,10 @@ final class ReaderStream {
   }
 
   boolean mayPollRarely() {
-    return !hasChunk() && !isLagging() && reader.mayPollRarely();
+    return !hasChunk()
+        && !isLagging()
+        && backlog == Backlog.NONE
+        && isSettled()
+        && reader.mayPollRarely();
   }
 }

@@ -24,6 +24,12 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   /** The probe rounds for which a report of a full journal stays valid. */
   private static final int FULL_JOURNAL_PROBE_ROUNDS = 4;
 
+  /**
+   * In one of this many probe rounds, the reader disregards that its servers are up to date. They
+   * know neither of a slow link to the reader nor of a full journal on another replica.
+   */
+  private static final int PROBE_ROUNDS_PER_FULL_ROUND = 8;
+
   private final FeedClient client;
   private final long id;
   private final FeedView view;
@@ -53,6 +59,10 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   /** Whether the last request for a chunk got none. */
   private boolean isWaiting;
 
+  /** Whether a server that reports being up to date makes the probes of its logs unnecessary. */
+  private boolean trustsServers;
+
+  private boolean areProbesRequested;
   private int fullJournalRoundCount;
   private int blockedSealRoundCount;
   private boolean isClosed;
@@ -144,6 +154,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   @Override
   public void requestProbes() {
     isWaiting = true;
+    areProbesRequested = true;
   }
 
   @Override
@@ -245,7 +256,14 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     }
   }
 
-  void onRound(long round) {
+  void onRound(long round, boolean hasFullServer) {
+    // A consumer must leave a stalled server sooner, and a sequencer tests that it reaches a quorum.
+    trustsServers =
+        !policy.detectsStalls()
+            && !(view instanceof FeedView.Offsets)
+            && !hasFullServer
+            && !areProbesRequested
+            && (round / policy.roundsPerProbe()) % PROBE_ROUNDS_PER_FULL_ROUND != 0;
     fullJournalRoundCount = Math.max(0, fullJournalRoundCount - 1);
     blockedSealRoundCount = Math.max(0, blockedSealRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
@@ -267,8 +285,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   void sendProbes() {
     boolean isWatching = policy.detectsStalls() && client.getRoundTicks() > 1;
+    areProbesRequested = false;
     routes
-        .beginProbeRound(this::isQueuedOn)
+        .beginProbeRound(this::isQueuedOn, this::isUpToDate)
         .forEach((nodeId, positions) -> sendProbe(nodeId, positions, isWatching));
   }
 
@@ -316,14 +335,22 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   /**
    * Returns whether a server may be slow. No range tells where an output ends, and its slow replica
-   * has sent all that it has, so the server of one is suspected whenever it delivers.
+   * has sent all that it has, so the server of one is suspected whenever it delivers, unless it is
+   * up to date and delivers too little to saturate a link.
    */
   private boolean isSuspected(int nodeId) {
     ReaderStream stream = streamsByNode.get(nodeId);
     return stream != null
         && (stream.isLagging()
             || stream.hasTakenLessThan(previousRangeEnd)
-            || (routes.getGroup().kind() == LogGroup.Kind.OUTPUT && stream.hasRecentChunk()));
+            || (routes.getGroup().kind() == LogGroup.Kind.OUTPUT
+                && stream.hasRecentChunk()
+                && (stream.wasRecentlySteady() || !isUpToDate(nodeId))));
+  }
+
+  private boolean isUpToDate(int nodeId) {
+    ReaderStream stream = streamsByNode.get(nodeId);
+    return trustsServers && stream != null && stream.isServerUpToDate();
   }
 
   private boolean isResponsive(int nodeId) {

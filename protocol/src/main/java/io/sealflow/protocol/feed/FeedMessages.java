@@ -74,9 +74,15 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param entryCount the log entries that the chunks have covered, or {@link #UNKNOWN_STREAM}
    * @param isLagging whether the stream has not reached the end of its logs for a second
+   * @param isServerUpToDate whether probes of the other replicas would find no further entry
    */
   public record StreamStatus(
-      long streamId, long entryCount, long chunkCount, boolean isLagging, Backlog backlog) {}
+      long streamId,
+      long entryCount,
+      long chunkCount,
+      boolean isLagging,
+      Backlog backlog,
+      @SinceRevision(value = 5, isOptional = true) boolean isServerUpToDate) {}
 
   /**
    * Opens streams and grants credit. The server closes every stream that is not listed.

@@ -40,6 +40,14 @@ public interface CommittedLogs {
   }
 
   /**
+   * Returns whether the writer of {@code log}, or each of its other replicas, has recently reported
+   * a committed offset that this node has reached. Readers then need not probe the other replicas.
+   */
+  default boolean isUpToDate(LogId log) {
+    return false;
+  }
+
+  /**
    * Calls {@code listener} with a log whose committed offset has advanced. It must only take note.
    */
   default void addCommitListener(Consumer<LogId> listener) {}

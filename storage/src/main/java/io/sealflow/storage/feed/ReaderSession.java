@@ -204,7 +204,7 @@ final class ReaderSession {
       statuses.add(
           stream == null
               ? new StreamStatus(
-                  demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false, Backlog.NONE)
+                  demand.streamId(), FeedMessages.UNKNOWN_STREAM, 0, false, Backlog.NONE, false)
               : stream.getStatus());
     }
     reader.send(new Status(statuses, periodMillis));

@@ -130,7 +130,18 @@ final class ServedStream {
   }
 
   StreamStatus getStatus() {
-    return new StreamStatus(id, sentEntryCount, sentCount, isLagging(), backlog);
+    return new StreamStatus(id, sentEntryCount, sentCount, isLagging(), backlog, isUpToDate());
+  }
+
+  /** A reader learns of a full journal only from probes, so such a server must not prevent them. */
+  private boolean isUpToDate() {
+    CommittedLogs logs = session.getLogs();
+    for (int logIndex : positions.logIndexes()) {
+      if (!logs.isUpToDate(positions.group().getLog(logIndex))) {
+        return false;
+      }
+    }
+    return !isLagging() && backlog != Backlog.MISSING && !logs.isJournalFull();
   }
 
   /** Returns whether {@code open} reads the same group in the same view, as a replacement does. */

@@ -56,6 +56,9 @@ final class AppendHandler {
   /** Above the interval of a writer's heartbeats. */
   private static final long MIN_TRANSFER_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Two heartbeats of a writer. */
+  private static final long MAX_CLAIM_AGE_NANOS = Duration.ofMillis(500).toNanos();
+
   /** The most that a connection queues ahead of a heartbeat. */
   private static final long MAX_TRANSFER_BYTES = 32 << 20;
 
@@ -169,6 +172,19 @@ final class AppendHandler {
     return tail != null
         && hasRestarted(tail)
         && (session.peer == null || session.claimedOffset > session.replica.getCommittedOffset());
+  }
+
+  /** Returns whether the writer has recently named a committed offset that the tail has reached. */
+  boolean hasReachedWriter(LogId log) {
+    WriterSession session = sessions.get(log);
+    SegmentTail tail = session == null ? null : session.replica.getTail();
+    return session != null
+        && tail != null
+        && !isFenced(session)
+        && session.peer != null
+        && session.peerSegmentNumber == tail.segmentNumber
+        && context.loop().getMonotonicNanos() - session.lastContactNanos <= MAX_CLAIM_AGE_NANOS
+        && session.claimedOffset <= Math.min(tail.getOffset(), session.replica.getCommittedOffset());
   }
 
   long getLastContactNanos(LogId log) {

@@ -136,6 +136,11 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   }
 
   @Override
+  public boolean isUpToDate(LogId log) {
+    return registered && appendHandler.hasReachedWriter(log);
+  }
+
+  @Override
   public void addCommitListener(Consumer<LogId> listener) {
     listeners.addCommitListener(listener);
   }

@@ -25,6 +25,7 @@ import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.simulator.ScriptedLoadLoop;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
@@ -73,6 +74,12 @@ abstract class FeedFixture {
   /** A log that node 0 knows to be committed, and does not hold. */
   int missingLogIndex = -1;
 
+  /** A node that reports being up to date whatever the other nodes have committed, or -1. */
+  int misinformedNodeId = -1;
+
+  /** A node whose journal is full, or -1. */
+  int fullNodeId = -1;
+
   Feeds startCluster(long seed, Principal.Role readerRole) {
     simulation = new Simulation(seed);
     serverLoops.clear();
@@ -101,6 +108,7 @@ abstract class FeedFixture {
   }
 
   private NodeContext addServerLoop(NodeContext node) {
+    node.network().raiseFeatureLevel(SoftwareRelease.CURRENT.maxLevel());
     serverLoops.add(new ScriptedLoadLoop(node.loop()));
     return serverLoops.getLast().replaceLoop(node);
   }
@@ -182,6 +190,17 @@ abstract class FeedFixture {
     @Override
     public boolean isRecovering(LogId log) {
       return false;
+    }
+
+    @Override
+    public boolean isUpToDate(LogId log) {
+      return nodeId == misinformedNodeId
+          || Arrays.stream(committedOffsets).allMatch(end -> end <= committedOffsets[nodeId]);
+    }
+
+    @Override
+    public boolean isJournalFull() {
+      return nodeId == fullNodeId;
     }
 
     @Override

@@ -59,6 +59,9 @@ final class ComputedLog implements OutputLog {
   private boolean hasRecovered;
   private boolean isStopped;
 
+  /** Whether all peers had voted recently, and none was ahead, at the last tick. */
+  private boolean hasReachedPeers;
+
   /** Resumes at {@code start}, which is committed. */
   ComputedLog(
       ComputedLogs owner,
@@ -231,6 +234,10 @@ final class ComputedLog implements OutputLog {
     return isStopped || !hasRecovered;
   }
 
+  boolean isUpToDate() {
+    return hasReachedPeers && !isRecovering();
+  }
+
   boolean isStoppedAfterRecovery() {
     return isRecovering() && hasRecovered;
   }
@@ -287,6 +294,7 @@ final class ComputedLog implements OutputLog {
   void onVote(int nodeId, Vote vote, boolean isSentAfterStart) {
     PeerVotes votes = votesByPeer.get(nodeId);
     if (votes != null && isSentAfterStart) {
+      votes.recordCommittedOffset(vote.committedOffset());
       votes.recordStoredOffset(vote);
     }
     if (votes == null || isStopped) {
@@ -311,6 +319,10 @@ final class ComputedLog implements OutputLog {
     List<Integer> peers = context.getPeerNodes();
     votesByPeer.keySet().retainAll(peers);
     peers.forEach(nodeId -> votesByPeer.computeIfAbsent(nodeId, _ -> new PeerVotes()));
+    hasReachedPeers = true;
+    for (PeerVotes votes : votesByPeer.values()) {
+      hasReachedPeers &= votes.countTick() <= committedOffset;
+    }
     long truncationOffset = context.metadata().getTruncationOffset(log);
     if (truncationOffset > journal.getStartOffset(log)) {
       journal.dropPrefix(log, truncationOffset);

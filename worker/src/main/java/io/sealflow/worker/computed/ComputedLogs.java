@@ -136,6 +136,12 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean isUpToDate(LogId log) {
+    ComputedLog computed = logs.get(log);
+    return computed != null && computed.isUpToDate();
+  }
+
+  @Override
   public boolean isStopped(LogId log) {
     ComputedLog computed = logs.get(log);
     return computed != null && computed.isStoppedAfterRecovery();

@@ -11,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 final class PeerVotes {
   private static final int MAX_DEFERRED_COUNT = 256;
 
+  /** A peer votes in each tick, at a phase of its own. */
+  private static final int MAX_SILENT_TICKS = 2;
+
   /** Votes beyond the local end, by end offset. */
   private final Map<Long, Vote> deferredVotes = new HashMap<>();
 
   private long matchedOffset;
   private long mismatchOffset;
+  private long committedOffset;
+  private int silentTickCount = MAX_SILENT_TICKS;
   private @Nullable OutputPosition uncommittedEnd;
   private OptionalLong minStoredOffset = OptionalLong.empty();
   private long minJournalEndOffset = Long.MAX_VALUE;
@@ -41,6 +46,17 @@ final class PeerVotes {
   /** Returns the peer's history at the time of {@link #getMinJournalEndOffset}. */
   VoteHistory getHistory() {
     return history;
+  }
+
+  void recordCommittedOffset(long offset) {
+    committedOffset = offset;
+    silentTickCount = 0;
+  }
+
+  /** Returns the peer's committed offset, or {@link Long#MAX_VALUE} without a recent vote. */
+  long countTick() {
+    silentTickCount = Math.min(silentTickCount, MAX_SILENT_TICKS) + 1;
+    return silentTickCount > MAX_SILENT_TICKS ? Long.MAX_VALUE : committedOffset;
   }
 
   void clearDeferredVotes() {
