@@ -2,6 +2,7 @@ package io.sealflow.logclient.feed;
 
 import io.sealflow.protocol.feed.FeedChunk;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,12 @@ public interface FeedReader {
    * it is forbidden in the task that opens the reader, no such entry ever arrives.
    */
   void setReadAhead(boolean isAllowed);
+
+  /**
+   * Lets the notification of small chunks that satisfy {@code condition} wait for up to 320 ms,
+   * unless a requested range is pending. They can be taken meanwhile.
+   */
+  void deferNotifications(Predicate<FeedChunk> condition);
 
   /**
    * Returns whether a server has reported that it has had a backlog for this reader for a while.

@@ -138,6 +138,11 @@ final class ReaderStream {
     return !chunks.isEmpty();
   }
 
+  /** Returns whether chunks wait although the reader's owner has been notified of them. */
+  boolean hasBacklog() {
+    return hasChunk() && !reader.getNotifier().isDeferring();
+  }
+
   /** Returns whether the taken chunks end below {@code offsets} in a log of this stream. */
   boolean hasTakenLessThan(long[] offsets) {
     for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
@@ -267,6 +272,8 @@ final class ReaderStream {
   }
 
   private void acceptChunk(@Nullable FeedChunk chunk, long sizeBytes) {
+    boolean mayDefer =
+        bufferedBytes + unreportedBytes + sizeBytes < getWindowBytes() / 2 && reader.mayDeferArrival();
     if (chunk != null) {
       if (!reader.tryAdvance(chunk)) {
         close();
@@ -278,7 +285,9 @@ final class ReaderStream {
     chunks.add(
         new ReceivedChunk(chunk == null ? null : reader.getBuffer().addChunk(chunk), sizeBytes));
     bufferedBytes += sizeBytes;
-    reader.onArrival();
+    if (chunk == null || !mayDefer || !reader.getNotifier().tryDefer(chunk, sizeBytes)) {
+      reader.getNotifier().notifyOwner();
+    }
   }
 
   private void replace() {
@@ -295,7 +304,7 @@ final class ReaderStream {
   }
 
   boolean mayPollRarely() {
-    return !hasChunk()
+    return !hasBacklog()
         && !isLagging()
         && backlog == Backlog.NONE
         && isSettled()

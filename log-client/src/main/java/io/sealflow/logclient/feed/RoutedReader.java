@@ -37,7 +37,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   private final LogRoutes routes;
   private final int windowBytes;
   private final ChunkBuffer buffer;
-  private final Runnable onArrival;
+  private final ArrivalNotifier notifier;
   private final FailoverBackoff backoff = new FailoverBackoff();
   private final SlowServerDetector detector;
   private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
@@ -81,7 +81,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     this.routes = routes;
     this.windowBytes = windowBytes;
     this.buffer = buffer;
-    this.onArrival = onArrival;
+    notifier = new ArrivalNotifier(onArrival);
     id = client.createId();
     detector =
         new SlowServerDetector(
@@ -137,6 +137,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   }
 
   @Override
+  public void deferNotifications(Predicate<FeedChunk> condition) {
+    notifier.setDeferrable(condition);
+  }
+
+  @Override
   public boolean isLagging() {
     return openStreams.stream().anyMatch(ReaderStream::isLagging);
   }
@@ -179,7 +184,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   @Override
   public boolean isStarved(int nodeId) {
     ReaderStream stream = streamsByNode.get(nodeId);
-    return stream != null && !stream.hasChunk();
+    return stream != null && !stream.hasBacklog();
   }
 
   @Override
@@ -221,14 +226,23 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     return true;
   }
 
-  void onArrival() {
-    onArrival.run();
+  /** Returns whether the next chunk is neither awaited nor behind chunks that the owner knows of. */
+  boolean mayDeferArrival() {
+    return readsAhead && rangeEnds.isEmpty() && (notifier.isDeferring() || !hasChunk());
+  }
+
+  ArrivalNotifier getNotifier() {
+    return notifier;
   }
 
   void onStreamClosed(ReaderStream stream) {
     openStreams.remove(stream);
     if (stream.hasChunk()) {
       closedStreams.add(stream);
+      if (notifier.isDeferring() && !isClosed) {
+        // The stream is replaced only after its chunks have been taken.
+        notifier.notifyOwner();
+      }
     }
   }
 
@@ -244,6 +258,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   /** Makes the decisions that must not wait for a round, which is long with many servers. */
   void onTick() {
+    notifier.countTick();
     backoff.countTick();
     routes.getAvoidedServers().countTick();
     int roundTicks = client.getRoundTicks();
@@ -386,6 +401,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
       }
     }
     isWaiting = chunk == null;
+    if (chunk != null) {
+      notifier.endDeferral();
+    }
     return chunk;
   }
 }

@@ -7,6 +7,7 @@ import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealStep;
@@ -45,19 +46,26 @@ public final class FeedInput {
   static FeedInput openRows(ShardContext context, int feed, GroupPosition start, int windowBytes) {
     int shard = context.id().shard();
     ShardRange keys = context.getKeyRange();
+    Stage.Mode mode = context.getStage().mode();
     return new FeedInput(
         start,
-        offsets ->
-            context
+        offsets -> {
+          FeedReader reader = context
                 .feeds()
                 .openReader(
                     start.group(),
-                    context.getStage().mode().readsOneLog() ? shard : Feeds.ALL_LOGS,
+                    mode.readsOneLog() ? shard : Feeds.ALL_LOGS,
                     new FeedView.Rows(feed, keys.shard(), keys.shardCount()),
                     offsets,
                     windowBytes,
                     context.inputBuffer(),
-                    context.listener()::onReady));
+                    context.listener()::onReady);
+          if (start.group().kind() == LogGroup.Kind.SOURCE && !mode.isOrdered() && !context.getStage().isPrompt()) {
+            // Such a chunk causes no output before a step, which runs the shard anyway.
+            reader.deferNotifications(chunk -> mode.emitsOnlyAtSteps() || chunk.batch().length == 0);
+          }
+          return reader;
+        });
   }
 
   public InputTracker getTracker() {
