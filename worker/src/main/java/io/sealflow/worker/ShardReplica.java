@@ -140,7 +140,7 @@ final class ShardReplica
     if (comparedEnds != null) {
       arrivalLogs.closeComparison(context.id());
     }
-    cycleCredits = new CycleCreditSender(context, driver, outputs);
+    cycleCredits = resources.cycleCredits().openSender(context, driver, outputs);
     buffers = resources.reserveBuffers(context);
   }
 
@@ -547,6 +547,7 @@ final class ShardReplica
     if (!isStopped) {
       isStopped = true;
       driver.close();
+      cycleCredits.close();
       outputs.forEach(OutputLog::stop);
       engine.close();
       buffers.close();

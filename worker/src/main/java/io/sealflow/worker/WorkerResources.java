@@ -18,6 +18,7 @@ import io.sealflow.worker.input.StepRunner;
 import io.sealflow.worker.input.UnorderedDriver;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.shard.Frontier;
+import io.sealflow.worker.sequencer.CycleCreditSenders;
 import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardScheduler;
@@ -32,6 +33,7 @@ record WorkerResources(
     Journal journal,
     ComputedLogs computedLogs,
     ArrivalLogs arrivalLogs,
+    CycleCreditSenders cycleCredits,
     LogDependencies dependencies,
     WorkerMemory memory,
     InputBuffer inputBuffer,

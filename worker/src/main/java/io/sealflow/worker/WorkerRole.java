@@ -39,6 +39,7 @@ import io.sealflow.worker.checkpoint.CheckpointUpload;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
 import io.sealflow.worker.handover.BarrierParticipant;
+import io.sealflow.worker.sequencer.CycleCreditSenders;
 import io.sealflow.worker.shard.InputBuffer;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
@@ -109,6 +110,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
                 settings.maxPendingRows(),
                 settings.memoryBudgetBytes(),
                 scheduler::getTotalBusyNanos),
+            new CycleCreditSenders(node.network()),
             new LogDependencies(node.node().name(), metadata, feeds, writers, journal),
             memory,
             memory.createInputBuffer(node.disk(), diskSpace::getBufferSpaceBytes),

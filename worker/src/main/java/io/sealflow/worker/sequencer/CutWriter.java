@@ -4,6 +4,8 @@ import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ReplacementMessages.PausedCuts;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.Network;
+import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.GroupPosition;
@@ -40,6 +42,7 @@ final class CutWriter {
   private static final long CUT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_UNCOMMITTED_CUTS = 256;
 
+  static final Duration CREDIT_REQUEST_PERIOD = Duration.ofMillis(160);
   static final Duration INPUT_CHECK_PERIOD = Duration.ofSeconds(1);
 
   /** Twice the time after which the controllers record a silent node as down. */
@@ -48,6 +51,7 @@ final class CutWriter {
   private static final int WINDOW_BYTES = 1 << 20;
 
   private final EventLoop loop;
+  private final Network network;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
   private final Topology topology;
@@ -72,8 +76,9 @@ final class CutWriter {
   private boolean isActive;
   private boolean isCutScheduled;
 
-  CutWriter(EventLoop loop, ClusterMetadata metadata, Feeds feeds, int stage, LogWriter writer) {
-    this.loop = loop;
+  CutWriter(NodeContext node, ClusterMetadata metadata, Feeds feeds, int stage, LogWriter writer) {
+    loop = node.loop();
+    network = node.network();
     this.metadata = metadata;
     this.feeds = feeds;
     this.writer = writer;
@@ -130,6 +135,7 @@ final class CutWriter {
         hasRead |= readChunk(index);
       }
     }
+    cycleWindow.requestCredit(network);
     if (isActive && (hasAdvanced || findCoveredStep() > lastStep)) {
       scheduleCut();
     }
@@ -144,6 +150,11 @@ final class CutWriter {
   void onCycleCredit(int nodeId, SequencerMessages.CycleCredit credit) {
     cycleWindow.addCredit(nodeId, credit);
     readInputs();
+  }
+
+  /** Must be called once in each {@link #CREDIT_REQUEST_PERIOD}. */
+  void repeatCreditRequest() {
+    cycleWindow.onTick(network);
   }
 
   /** Pauses the sources, reads them to the barrier or resumes them, as the replacement requires. */

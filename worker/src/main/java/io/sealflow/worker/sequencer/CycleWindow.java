@@ -4,6 +4,8 @@ import static io.sealflow.protocol.id.Replication.QUORUM;
 
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.IdRange;
+import io.sealflow.protocol.env.Network;
+import io.sealflow.worker.sequencer.SequencerMessages.CycleCreditRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +24,9 @@ final class CycleWindow {
   /** A chunk has about 1 MiB at most, so these fit the reserve of a journal. */
   private static final int MAX_CHUNK_COUNT = 32;
 
+  /** The chunks after which the replicas are asked for credit, so that the window rarely fills. */
+  private static final int CHUNKS_PER_REQUEST = MAX_CHUNK_COUNT / 2;
+
   private record Replica(int shard, int nodeId) {}
 
   private final ClusterMetadata metadata;
@@ -33,6 +38,10 @@ final class CycleWindow {
 
   private final Map<Replica, Long> creditOffsets = new HashMap<>();
   private final Set<Replica> responsiveReplicas = new HashSet<>();
+  private int unrequestedChunkCount;
+
+  /** Whether the replicas have been told since the last tick that the window is full. */
+  private boolean hasReportedFullWindow;
 
   CycleWindow(ClusterMetadata metadata, int stage, Supplier<IdRange> shards) {
     this.shards = shards;
@@ -46,6 +55,29 @@ final class CycleWindow {
 
   void addChunk(long cutOffset) {
     cutOffsets.add(cutOffset);
+    unrequestedChunkCount++;
+  }
+
+  /** Asks the replicas for credit if the window is full, or if enough chunks have entered it. */
+  void requestCredit(Network network) {
+    boolean isDue = !hasReportedFullWindow && (isFull() || unrequestedChunkCount >= CHUNKS_PER_REQUEST);
+    if (!isDue || network.getFeatureLevel() < CycleCreditRequest.FEATURE_LEVEL) {
+      return;
+    }
+    unrequestedChunkCount = 0;
+    hasReportedFullWindow = isFull();
+    CycleCreditRequest request = new CycleCreditRequest(stage, isFull());
+    shards.get().stream()
+        .boxed()
+        .flatMap(shard -> metadata.getShardNodes(stage, shard).stream())
+        .distinct()
+        .forEach(nodeId -> network.getPeer(nodeId).send(request));
+  }
+
+  /** Repeats the request of a full window, which may have been lost, and expires at a replica. */
+  void onTick(Network network) {
+    hasReportedFullWindow = false;
+    requestCredit(network);
   }
 
   void addCredit(int nodeId, SequencerMessages.CycleCredit credit) {

@@ -67,6 +67,10 @@ public final class SequencerRole {
         .scheduleRepeating(
             CutWriter.INPUT_CHECK_PERIOD,
             () -> activeWriters.values().forEach(CutWriter::checkInputs));
+    node.loop()
+        .scheduleRepeating(
+            CutWriter.CREDIT_REQUEST_PERIOD,
+            () -> activeWriters.values().forEach(CutWriter::repeatCreditRequest));
     metadata.addListener(this::onMetadataChange);
     updateNodes();
     joinElections();
@@ -167,7 +171,7 @@ public final class SequencerRole {
 
     @Override
     public void onElected(LogWriter writer) {
-      activeWriters.put(stage, new CutWriter(node.loop(), metadata, feeds, stage, writer));
+      activeWriters.put(stage, new CutWriter(node, metadata, feeds, stage, writer));
     }
 
     @Override
