@@ -130,10 +130,8 @@ final class ShardReplica
       } else if (context.getStage().mode().hasWrittenOutputs()) {
         outputs.add(openArrivalLog(log, position));
       } else {
-        outputs.add(
-            resources
-                .computedLogs()
-                .openLog(context, log, position, new SpilledEntries(directory, log, memoryBudget)));
+        SpilledEntries spilled = new SpilledEntries(directory, log, memoryBudget);
+        outputs.add(resources.computedLogs().openLog(context, log, position, spilled));
       }
     }
     comparison = arrivalLogs.openComparison(context, this);

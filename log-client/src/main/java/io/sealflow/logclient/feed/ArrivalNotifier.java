@@ -5,7 +5,8 @@ import java.util.function.Predicate;
 
 /**
  * Tells a reader's owner of its chunks, and of several small ones at once if they are not urgent.
- * Each server sends a chunk for each span, and a run of the owner costs as much as hundreds of rows.
+ * Each server sends a chunk for each span, and a run of the owner costs as much as hundreds of
+ * rows.
  */
 final class ArrivalNotifier {
   /** As credit counts them. Bounds the work that is left when the owner needs the chunks. */

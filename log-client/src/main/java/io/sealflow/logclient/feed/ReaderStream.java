@@ -273,7 +273,8 @@ final class ReaderStream {
 
   private void acceptChunk(@Nullable FeedChunk chunk, long sizeBytes) {
     boolean mayDefer =
-        bufferedBytes + unreportedBytes + sizeBytes < getWindowBytes() / 2 && reader.mayDeferArrival();
+        bufferedBytes + unreportedBytes + sizeBytes < getWindowBytes() / 2
+            && reader.mayDeferArrival();
     if (chunk != null) {
       if (!reader.tryAdvance(chunk)) {
         close();

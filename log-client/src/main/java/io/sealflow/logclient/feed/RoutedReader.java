@@ -226,7 +226,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     return true;
   }
 
-  /** Returns whether the next chunk is neither awaited nor behind chunks that the owner knows of. */
+  /**
+   * Returns whether the next chunk is neither awaited nor behind chunks that the owner knows of.
+   */
   boolean mayDeferArrival() {
     return readsAhead && rangeEnds.isEmpty() && (notifier.isDeferring() || !hasChunk());
   }
@@ -272,13 +274,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   }
 
   void onRound(long round, boolean hasFullServer) {
-    // A consumer must leave a stalled server sooner, and a sequencer tests that it reaches a quorum.
-    trustsServers =
-        !policy.detectsStalls()
-            && !(view instanceof FeedView.Offsets)
-            && !hasFullServer
-            && !areProbesRequested
-            && (round / policy.roundsPerProbe()) % PROBE_ROUNDS_PER_FULL_ROUND != 0;
+    trustsServers = !hasFullServer && mayTrustServers(round);
     fullJournalRoundCount = Math.max(0, fullJournalRoundCount - 1);
     blockedSealRoundCount = Math.max(0, blockedSealRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
@@ -296,6 +292,16 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
         && (isWaiting || !hasChunk() || hasMissingEntries || hasSlowServer)) {
       sendProbes();
     }
+  }
+
+  /**
+   * A consumer must leave a stalled server sooner, and a sequencer tests that it reaches a quorum.
+   */
+  private boolean mayTrustServers(long round) {
+    return !policy.detectsStalls()
+        && !(view instanceof FeedView.Offsets)
+        && !areProbesRequested
+        && (round / policy.roundsPerProbe()) % PROBE_ROUNDS_PER_FULL_ROUND != 0;
   }
 
   void sendProbes() {

@@ -184,7 +184,8 @@ final class AppendHandler {
         && session.peer != null
         && session.peerSegmentNumber == tail.segmentNumber
         && context.loop().getMonotonicNanos() - session.lastContactNanos <= MAX_CLAIM_AGE_NANOS
-        && session.claimedOffset <= Math.min(tail.getOffset(), session.replica.getCommittedOffset());
+        && session.claimedOffset
+            <= Math.min(tail.getOffset(), session.replica.getCommittedOffset());
   }
 
   long getLastContactNanos(LogId log) {

@@ -7,8 +7,8 @@ import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.protocol.engine.ShardRange;
 import io.sealflow.protocol.feed.FeedChunk;
 import io.sealflow.protocol.feed.FeedView;
-import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.GroupPosition;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.seal.SealStep;
 import io.sealflow.protocol.topology.Stage;
@@ -50,19 +50,23 @@ public final class FeedInput {
     return new FeedInput(
         start,
         offsets -> {
-          FeedReader reader = context
-                .feeds()
-                .openReader(
-                    start.group(),
-                    mode.readsOneLog() ? shard : Feeds.ALL_LOGS,
-                    new FeedView.Rows(feed, keys.shard(), keys.shardCount()),
-                    offsets,
-                    windowBytes,
-                    context.inputBuffer(),
-                    context.listener()::onReady);
-          if (start.group().kind() == LogGroup.Kind.SOURCE && !mode.isOrdered() && !context.getStage().isPrompt()) {
+          FeedReader reader =
+              context
+                  .feeds()
+                  .openReader(
+                      start.group(),
+                      mode.readsOneLog() ? shard : Feeds.ALL_LOGS,
+                      new FeedView.Rows(feed, keys.shard(), keys.shardCount()),
+                      offsets,
+                      windowBytes,
+                      context.inputBuffer(),
+                      context.listener()::onReady);
+          if (start.group().kind() == LogGroup.Kind.SOURCE
+              && !mode.isOrdered()
+              && !context.getStage().isPrompt()) {
             // Such a chunk causes no output before a step, which runs the shard anyway.
-            reader.deferNotifications(chunk -> mode.emitsOnlyAtSteps() || chunk.batch().length == 0);
+            reader.deferNotifications(
+                chunk -> mode.emitsOnlyAtSteps() || chunk.batch().length == 0);
           }
           return reader;
         });

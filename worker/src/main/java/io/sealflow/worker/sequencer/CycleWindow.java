@@ -2,9 +2,9 @@ package io.sealflow.worker.sequencer;
 
 import static io.sealflow.protocol.id.Replication.QUORUM;
 
+import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.IdRange;
-import io.sealflow.protocol.env.Network;
 import io.sealflow.worker.sequencer.SequencerMessages.CycleCreditRequest;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -60,7 +60,8 @@ final class CycleWindow {
 
   /** Asks the replicas for credit if the window is full, or if enough chunks have entered it. */
   void requestCredit(Network network) {
-    boolean isDue = !hasReportedFullWindow && (isFull() || unrequestedChunkCount >= CHUNKS_PER_REQUEST);
+    boolean isDue =
+        !hasReportedFullWindow && (isFull() || unrequestedChunkCount >= CHUNKS_PER_REQUEST);
     if (!isDue || network.getFeatureLevel() < CycleCreditRequest.FEATURE_LEVEL) {
       return;
     }
