@@ -128,6 +128,8 @@ final class HeapPrefaulter {
    * server would take half a CPU-second to start (journal/append-cost.md).
    */
   static String readHeapInfo() throws ReflectiveOperationException {
+    // The lookup of a bean loads the native library of the commands.
+    var unused = ManagementFactory.getMemoryMXBean();
     Class<?> commands = Class.forName("com.sun.management.internal.DiagnosticCommandImpl");
     Method getInstance = commands.getDeclaredMethod("getDiagnosticCommandMBean");
     Method execute = commands.getDeclaredMethod("executeDiagnosticCommand", String.class);
