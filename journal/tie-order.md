@@ -35,6 +35,16 @@ tie otherwise with records that arrive after the switch. A plan of earlier rules
 The constant cannot be replaced by the true value. The old version dropped that column before the row began to wait, and the row's input may be truncated, so two histories that differ only in that column leave the same state.
 A fix must store every column of a waiting row in advance, which still misses added fields, or keep the old version running until those rows are released. Neither was built.
 
+## The wrong order is now refused
+
+A directed test showed that the constant can give a result that neither version gives. A deposit with the id 2 waits, a `map` gains the id before the amount, and a withdrawal with the id 1 follows.
+Both versions put the withdrawal first, but the constant 0 put the deposit first, and the overdraft was not reported.
+
+The constant matters only if a stored or read field follows it in the order of ties. Otherwise the rows that it orders are equal for the component. The null of an added optional source field is the true value.
+`StateComparison` now refuses every other added or retyped tie field, as it refuses another order of ties. The user can add the field last, or pass `--accept`.
+
+**What remains.** The switch of a deployment of 0.3.0 or earlier to the rules `V4` adds all tie fields at once, and must not be refused. Its waiting records still get constants, and `TieOrderTest.upgradeKeepsWaitingRowsThatLackUnreadFields` covers only results that do not depend on them.
+
 `RandomChangeTest` found the expected consequence: a `float64` sum from before an upgrade differs from
 that of a new deployment. For pipelines with tie fields, its upgrade case therefore ends at `V3`.
 

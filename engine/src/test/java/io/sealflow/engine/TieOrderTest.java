@@ -11,6 +11,7 @@ import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -113,9 +114,69 @@ class TieOrderTest {
     PipelineFixture test =
         PipelineFixture.load(text.formatted("id"), RuleVersion.CURRENT, memoryLimitBytes);
     test.append("entries", 0, 1, 1, 500, 0, 0, 0, 2, 2, 100, 0, 0);
-    test.applyChange(Bundles.create(text.formatted("CAST(id AS string)"), Map.of()));
+    Bundle retyped = Bundles.create(text.formatted("CAST(id AS string)"), Map.of());
+    assertThat(test.analyzeChange(retyped).getRefusals()).hasSize(1);
+    test.applyChange(retyped, "overdrafts");
     test.append("entries", 0, 3, 1, -300, 0, 0, 0, 4, 2, -300, 0, 0);
     assertThat(finishAndReadAccounts(test)).containsExactly(2L);
+  }
+
+  /** The constant would put the waiting deposit first, although neither version does. */
+  @Test
+  void addedTieFieldBeforeAStoredOneIsRefused() throws IOException {
+    String before = selectFields("account: account, amount: amount, time: time");
+    String after = selectFields("id: id, account: account, amount: amount, time: time");
+    List<?> deposit = createRow(0, 2, 1, 500, 0, 0);
+    List<?> withdrawal = createRow(0, 1, 1, -300, 0, 0);
+    for (String text : List.of(before, after)) {
+      PipelineFixture unchanged = PipelineFixture.load(text, RuleVersion.CURRENT);
+      unchanged.appendRows("entries", deposit, withdrawal);
+      assertThat(finishAndReadAccounts(unchanged)).containsExactly(1L);
+    }
+    PipelineFixture test = PipelineFixture.load(before, RuleVersion.CURRENT);
+    test.appendRows("entries", deposit);
+    Bundle next = Bundles.create(after, Map.of());
+
+    assertThat(test.analyzeChange(next).getRefusals())
+        .singleElement()
+        .asString()
+        .contains("lack the field 'id'");
+    test.applyChange(next, "overdrafts");
+    test.appendRows("entries", withdrawal);
+    assertThat(finishAndReadAccounts(test)).isEmpty();
+  }
+
+  @Test
+  void tieFieldThatIsAddedLastChangesNoResult() throws IOException {
+    String fields = "account: account, amount: amount, time: time";
+    PipelineFixture test = PipelineFixture.load(selectFields(fields), RuleVersion.CURRENT);
+    test.append("entries", 0, 2, 1, 500, 0, 0);
+    test.applyChange(Bundles.create(selectFields(fields + ", id: id"), Map.of()));
+    test.append("entries", 0, 1, 1, -300, 0, 0);
+    assertThat(finishAndReadAccounts(test)).containsExactly(1L);
+  }
+
+  @Test
+  void addedOptionalSourceFieldBreaksTiesAsNull() throws IOException {
+    String text = PIPELINE.formatted("int64", "");
+    PipelineFixture test = PipelineFixture.load(text, RuleVersion.CURRENT);
+    test.append("entries", 0, 2, 1, 500, 0, 0, 0, 3, 2, -300, 0, 0);
+    String added = text.replace("{batch:", "{added: {type: int64, optional: true}, batch:");
+    test.applyChange(Bundles.create(added, Map.of()));
+    test.appendRows(
+        "entries",
+        Arrays.asList(null, 0L, 1L, 1L, -300L, 0L, 0L),
+        Arrays.asList(null, 0L, 4L, 2L, 500L, 0L, 0L));
+    assertThat(finishAndReadAccounts(test)).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  private static String selectFields(String fields) {
+    return PIPELINE
+        .formatted("int64", "")
+        .replace("input: entries", "input: mapped")
+        .replace(
+            "components:",
+            "components:\n  mapped: {type: map, input: entries, select: {" + fields + "}}");
   }
 
   /** The deposit comes first by its id in account 1, and by its batch in account 3. */

@@ -291,6 +291,9 @@ final class StateComparison {
                   findTieFields(next, oldInput.schema(), input, nextInput),
                   findTieFields(next, newInput.schema(), nextInput, input)));
     }
+    if (input.handling() != Handling.IMMEDIATE || next.component() instanceof Component.Top) {
+      checkAddedTieFields(previous, input, next, nextInput);
+    }
     // A fold collects rows before it applies them.
     boolean storesRows =
         input.handling() != Handling.IMMEDIATE
@@ -322,6 +325,37 @@ final class StateComparison {
         .filter(field -> other.getShippedFields().contains(field) && !task.gate().contains(field))
         .filter(field -> task.orderBy().stream().noneMatch(key -> key.field().equals(field)))
         .toList();
+  }
+
+  /**
+   * Stored rows get a constant for a tie field that they lack. That changes no result if no other
+   * field follows it, or if it is the null of an added source field. The switch to {@link
+   * RuleVersion#V4} adds all tie fields, and cannot be refused.
+   */
+  private void checkAddedTieFields(
+      Task previous, Task.Input input, Task next, Task.Input nextInput) {
+    if (!before.analysis().pipeline().rules().isAtLeast(RuleVersion.V4)) {
+      return;
+    }
+    Schema oldSchema = previous.component().getInputs().get(input.index()).schema();
+    Signature.Input newInput = next.component().getInputs().get(nextInput.index());
+    String absentField = null;
+    for (String field : findTieFields(next, newInput.schema(), nextInput, nextInput)) {
+      boolean isStored =
+          input.getShippedFields().contains(field)
+              && hasEqualType(oldSchema, newInput.schema(), field);
+      boolean isNull =
+          getField(newInput.schema(), field).optional()
+              && isAddedSourceField(newInput.stream(), field);
+      if (!isStored && !isNull && nextInput.tieFields().contains(field)) {
+        absentField = absentField == null ? field : absentField;
+      } else if (absentField != null) {
+        addInputChange(
+            "its stored rows lack the field '%s', which would break their ties before '%s'"
+                .formatted(absentField, field));
+        return;
+      }
+    }
   }
 
   private boolean hasNewFailure(Signature.Input oldInput, Signature.Input newInput) {
