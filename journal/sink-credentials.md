@@ -19,6 +19,18 @@ Its subscriptions now only hold deletion back. The cost is that a sink with only
 
 **Probes.** They share the node's TLS port, whose client certificate is now optional. Any other request without one closes the connection before its body is read. A second, plain port was rejected, because every cluster file would need it.
 
-**Limits.** A holder can still fill a disk with a subscription that it never commits, or take a subscription name before its intended reader, who then gets an error.
+**Taking another reader's name.** A holder could create a subscription before its intended reader. Another consumer then got an error, and an administrator's consumer silently started at the holder's cursor.
+From feature level 5, the leader stores a new subscription of a limited credential as `NAME@CREDENTIAL`. The earlier objection to a namespace does not apply, because a subscription that exists under the plain name keeps it.
+Replies carry the name of the request, so clients of 0.4.0 are unaffected. Cost: an administrator must use the qualified name. The limit of 1,024 subscriptions is still shared by all credentials of a sink. The test is `SubscriptionNameTest`.
+
+**Filling a disk: open.** A holder can fill a disk with a subscription that it does not advance (`sink-credential-fills-journals`). Two fixes were built and run on real processes, and withdrawn:
+
+| A limited subscription does not outlast the sink's `retention` | The reproduction | A reader that pauses for 20 s, with a retention of 1 s |
+|---|---|---|
+| If it has never been committed | Still fails: one commit evades the rule, and `consume` makes one | Gets both records |
+| Ever | Passes | `CURSOR_EXPIRED`; both records are lost |
+
+The second turns a stop with an alarm into a loss, against promise 12. Applying it only at a full journal merely postpones that. A paused reader and a malicious one send the same messages, and on a finite disk either the writer waits or the records go.
+So no fix keeps that promise. The alarm names the subscription and the command that deletes it.
 
 **Tests.** `SinkCredentialTest`, `UntrustedClientTest`, `NodeHttpServerTest`.

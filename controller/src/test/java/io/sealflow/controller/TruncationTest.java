@@ -289,7 +289,7 @@ class TruncationTest {
 
     assertThatThrownBy(() -> cluster.call(Principal.Role.CONSUMER, commit))
         .as("a consumer that names the owner as its delegator")
-        .hasMessageContaining("does not belong");
+        .hasMessageContaining("no subscription 'limited'");
     cluster.call(Principal.Role.ADMIN, commit);
     assertOutputTruncation(0);
 

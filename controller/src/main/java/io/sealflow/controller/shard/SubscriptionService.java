@@ -18,6 +18,7 @@ import io.sealflow.protocol.control.SubscriptionRequests.LastDeletion;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ArchiveRestore;
+import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionService {
   private static final int MAX_SUBSCRIPTIONS_PER_SINK = 1024;
   private static final int MAX_CONSUMER_STATE_BYTES = 256 << 10;
+
+  /** The feature level from which every leader finds a subscription by its qualified name. */
+  private static final int QUALIFIED_NAME_LEVEL = 5;
 
   private final ClusterMetadata metadata;
   private final RandomGenerator random;
@@ -58,7 +62,8 @@ public final class SubscriptionService {
                         call,
                         transaction ->
                             getSubscription(
-                                request, getActor(call, request.delegator()), transaction))));
+                                    request, getActor(call, request.delegator()), transaction)
+                                .withName(request.name()))));
     context.setCallHandler(
         CommitSubscription.class, (request, call) -> handleCommit(context, request, call));
     context.setCallHandler(
@@ -79,6 +84,23 @@ public final class SubscriptionService {
 
   private @Nullable SinkSubscription findSubscription(int sink, String name) {
     return metadata.getRecord(RecordKey.ofSubscription(sink, name), SinkSubscription.class);
+  }
+
+  /**
+   * Returns the name under which the subscription that {@code actor} calls {@code name} is stored.
+   * A credential that is limited to sinks creates its subscriptions as {@code NAME@CREDENTIAL}, so
+   * that it cannot take a name from another reader. Replies keep the name of the request.
+   */
+  private String resolveName(int sink, String name, Principal actor) {
+    String qualifiedName = name + "@" + actor.name();
+    SinkSubscription qualified = findSubscription(sink, qualifiedName);
+    boolean isQualified =
+        qualified != null
+            ? qualified.isOwnedBy(actor) && !actor.hasRole(Principal.Role.ADMIN)
+            : actor.isLimitedToSinks()
+                && findSubscription(sink, name) == null
+                && ClusterIdentity.getFeatureLevel(metadata) >= QUALIFIED_NAME_LEVEL;
+    return isQualified ? qualifiedName : name;
   }
 
   private static Principal getActor(
@@ -111,7 +133,8 @@ public final class SubscriptionService {
       GetSubscription request, Principal actor, Transaction transaction) {
     authorizeSink(actor, request.sink());
     int sink = TopologyLookup.findSink(metadata, request.sink());
-    SinkSubscription stored = findSubscription(sink, request.name());
+    String storedName = resolveName(sink, request.name(), actor);
+    SinkSubscription stored = findSubscription(sink, storedName);
     if (stored != null) {
       authorizeOwner(actor, stored);
       transaction.require(stored.getKey());
@@ -140,8 +163,8 @@ public final class SubscriptionService {
         logs.stream().map(log -> new LogPosition(log, metadata.getTruncationOffset(log))).toList();
     SinkSubscription created =
         new SinkSubscription(
-            sink, request.name(), 0, positions, new byte[0], random.nextLong(), actor);
-    transaction.put(created);
+            sink, storedName, 0, positions, new byte[0], random.nextLong(), actor);
+    transaction.require(RecordKey.ofSubscription(sink, request.name())).put(created);
     return created;
   }
 
@@ -159,7 +182,8 @@ public final class SubscriptionService {
                 context.getStore(),
                 call,
                 transaction ->
-                    commitCursor(request, getActor(call, request.delegator()), transaction),
+                    commitCursor(request, getActor(call, request.delegator()), transaction)
+                        .withName(request.subscription().name()),
                 pendingCommits.beginCommit(request.subscription().name()));
           } else {
             call.fail(
@@ -180,7 +204,9 @@ public final class SubscriptionService {
   private SinkSubscription commitCursor(
       CommitSubscription request, Principal actor, Transaction transaction) {
     SinkSubscription subscription = request.subscription();
-    SinkSubscription stored = findSubscription(subscription.sink(), subscription.name());
+    SinkSubscription stored =
+        findSubscription(
+            subscription.sink(), resolveName(subscription.sink(), subscription.name(), actor));
     if (stored == null) {
       throw createNotFound(subscription.name());
     }
@@ -227,7 +253,7 @@ public final class SubscriptionService {
     }
     Principal owner = stored.owner();
     SinkSubscription committed =
-        subscription.withOwner(
+        subscription.withName(stored.name()).withOwner(
             owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
     transaction.put(committed);
     return committed;
@@ -250,10 +276,11 @@ public final class SubscriptionService {
       LeaderContext context, DeleteSubscription request, LeaderContext.IncomingCall<Done> call) {
     Principal actor = getActor(call, request.delegator());
     authorizeSink(actor, request.sink());
-    RecordKey key = getKey(request.sink(), request.name());
+    int sink = TopologyLookup.findSink(metadata, request.sink());
+    RecordKey key = RecordKey.ofSubscription(sink, resolveName(sink, request.name(), actor));
     authorizeOwner(actor, metadata.getRecord(key, SinkSubscription.class));
     checkDeletionToken(request.sink(), request.name(), request.expectedToken());
-    deletions.recordDeletion(key, context.getLoop().getMonotonicNanos());
+    deletions.recordDeletion(getKey(request.sink(), request.name()), context.getLoop().getMonotonicNanos());
     CallTransactions.commitAndReply(
         context.getStore(),
         call,

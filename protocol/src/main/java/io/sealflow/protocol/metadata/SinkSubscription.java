@@ -49,13 +49,23 @@ public record SinkSubscription(
         sink, name, revision, positions, consumerState, committerId, newOwner);
   }
 
+  public SinkSubscription withName(String newName) {
+    return new SinkSubscription(
+        sink, newName, revision, positions, consumerState, committerId, owner);
+  }
+
   /** Credentials of one role and name share their subscriptions, so that one can be replaced. */
   public boolean canBeManagedBy(Principal principal) {
     if (owner == null) {
       return !principal.isLimitedToSinks();
     }
-    return principal.hasRole(Principal.Role.ADMIN)
-        || (owner.role() == principal.role() && owner.name().equals(principal.name()));
+    return principal.hasRole(Principal.Role.ADMIN) || isOwnedBy(principal);
+  }
+
+  public boolean isOwnedBy(Principal principal) {
+    return owner != null
+        && owner.role() == principal.role()
+        && owner.name().equals(principal.name());
   }
 
   /**
