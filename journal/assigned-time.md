@@ -18,14 +18,18 @@ A null placeholder in the field's column was the alternative; every reader of a 
 
 A Java client with a `producer` credential can write any time that it has not sealed. Replicas cannot check it against their clocks, because they must agree on which entries are valid.
 
-A replica could instead withhold its acknowledgement by its own clock, as it does for a full journal. That was examined and not built, because an honest writer can produce the same entries:
+A replica could instead withhold its acknowledgement by its own clock, as it does for a full journal. But an honest writer can produce the same entries:
 
 | Forged time | The honest writer with the same bytes |
 |---|---|
 | Early | One that is paused or cut off between assigning the time and sending. Its entry may already be on one replica, so it cannot be given another time |
 | Late | One whose application has sealed ahead, which `max_seal_lead` allows up to 31 days. Its events take the sealed time |
 
-Only a writer that the cluster trusts closes this, such as the gateway.
+That check was built and withdrawn. Replicas rejected an append of a `producer` credential whose assigned time was more than 10 s from their clock. In `ForgedTimeTest` it stopped both forged times, a minute early and a day late.
+It also fenced both honest producers: one whose append was delayed by a minute, and one that had sealed a day ahead. Any tolerance that admits those admits the forgeries, since the bytes are equal; a forger that wants a late time seals first.
+
+Only a writer that the cluster trusts closes this, such as the gateway. Refusing `producer` credentials on such sources would do that, but would stop every such Java program of 0.4.0, or move it to an `admin` credential.
+`ForgedTimeTest.knownBugForgedTimeIsSaved` is the expected failure.
 
 ## Equal times
 

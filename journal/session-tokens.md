@@ -27,6 +27,10 @@ A file whose chunk contains a copy of the previous chunk's last row is refused a
 Client 2 has two equal records. Its `GET` returns 0, and it sends (0: b) and (1: b), on two connections. The cluster receives the same bytes in the same order, and must save both of client 2's records. So it saves client 1's record twice.
 Only something that differs between requests from before and after the `GET` can separate them, and that is the token of a `PUT`. With one unanswered request, both start at or below the same number and overlap, which the rule above catches.
 
+A guard was built all the same: a request without a token was refused if it held the last saved event under the next number. On real processes it saved client 1's record once, and refused client 2's second record on every retry.
+It was withdrawn, because equal records are ordinary input. Requiring a token after a `GET` would let a monitor's `GET` stop a producer, and requiring it always would stop every program without a `PUT`.
+`system-tests/known-bugs/renumbered-request-saves-twice` runs both clients, and is expected to fail.
+
 **Removal.** A removed name rejoined with its old token, although its Java session would have been fenced. A removal now replaces the token's nonce. Raising the epoch could collide with an opening that has been issued the next one.
 A name that was never opened has no token to end, and its `POST` equals that of a new name.
 
