@@ -26,6 +26,11 @@ Breaking every such tie by log order failed 1 of 200 seeds of `StepIndependenceT
 
 The same test found that any other reason for the switch still gave an excluded table without a sealed time a sequencer, and held the sources on a cluster without one (`switch-needs-absent-sequencer`). `Bundles.findExemptions` now names such a deployed table, which keeps log order, also across replacements. Its last record can depend on the steps as before. `TableChangeTest.deployedTableNeedsNoSequencerAfterTheSwitch` covers it.
 
+**Second regression.** An independent, model-run test (`switch-makes-join-table-return-greatest-row`) found the greatest row again, behind a `left` or `latest` join with `order_by: [id]` whose inputs have one source.
+Those reads cannot be reordered: the step that closes the partition for the writers has closed the readers' term too. `WindowOrderRule.releasesWholePartitions` now compares the two.
+Where reads can be reordered, a table that 0.4.0 deployed now keeps the log's order for ties, by the same exemption. The greatest row differs from its earlier answers in most windows, and the steps rarely reorder reads.
+The tests are `TableChangeTest.joinThatIsSortedByAnIdKeepsItsLastRecord` and `StepIndependenceTest.tablesOfJoinsWithinOneSourceDoNotDependOnSteps`.
+
 **Cost.** A further sort key where `order_by` does not start with the time. The table of an excluded output without a sealed time needs a sequencer.
 
 **Test.** `StepIndependenceTest` runs random pipelines with every seal on three shards and with merged seals on one, and compares the tables. `TableChangeTest.upgradeReplacesOnlyAPipelineWhoseTableCanBeWrong` covers the switch.

@@ -88,7 +88,7 @@ public record LogOrder(
   }
 
   /** Returns whether one log holds all records of each value of {@code key}. */
-  boolean holdsKey(List<String> key) {
+  public boolean holdsKey(List<String> key) {
     return shardCopies.stream().noneMatch(copies -> Collections.disjoint(copies, key));
   }
 

@@ -24,12 +24,13 @@ record TableRule(
         timeField == null ? TableAnalysis.LastRecord.ORDER : TableAnalysis.LastRecord.SEALED_TIME;
     String logComponent = null;
     if (order != null && order.holdsKey(sink.key())) {
+      boolean isExempt = pipeline.sequencerExemptSinks().contains(sink.stream());
       if (!pipeline.rules().isAtLeast(RuleVersion.V5)
           || !order.dependsOnSteps(sink.key())
-          || (timeField == null && pipeline.sequencerExemptSinks().contains(sink.stream()))) {
+          || (timeField == null && isExempt)) {
         lastRecord = TableAnalysis.LastRecord.LOG_ORDER;
       }
-      if (lastRecord != TableAnalysis.LastRecord.SEALED_TIME || order.ordersTies()) {
+      if (lastRecord != TableAnalysis.LastRecord.SEALED_TIME || order.ordersTies() || isExempt) {
         logComponent = order.component();
       }
     }

@@ -70,7 +70,17 @@ public record WindowOrderRule(
   boolean hasOrderedReads(Signature.Output output) {
     return findEmittingPaths(output).stream()
         .flatMap(path -> component.readerTerms().getOrDefault(path.from(), List.of()).stream())
-        .allMatch(term -> term.equals(term.restrictTo(component.gate())) || releasesInOrder(term));
+        .allMatch(term -> releasesWholePartitions(term) || releasesInOrder(term));
+  }
+
+  /**
+   * Returns whether one step releases all reads of a partition that wait for {@code term}. A finer
+   * term does so if the writers close the partition only once that term is closed for all of it.
+   */
+  private boolean releasesWholePartitions(SealTerm term) {
+    SealTerm restricted = term.restrictTo(component.gate());
+    return term.equals(restricted)
+        || (restricted != null && component.partitionTerms().contains(restricted));
   }
 
   private boolean releasesInOrder(SealTerm term) {
@@ -93,7 +103,7 @@ public record WindowOrderRule(
     return (component.coordination() == Coordination.SEAL
             && component.component().interval() != null)
         || component.readerTerms().getOrDefault(path.from(), List.of()).stream()
-            .anyMatch(term -> !term.equals(term.restrictTo(component.gate())));
+            .anyMatch(term -> !releasesWholePartitions(term));
   }
 
   /** Partitions close in the order of the gate's timestamps. */

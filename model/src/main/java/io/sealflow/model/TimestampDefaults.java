@@ -36,7 +36,10 @@ public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames)
     return millisecondNames.contains(formatTransitionExemption(component));
   }
 
-  /** Returns the entry by which the table of {@code sink} keeps log order without a sequencer. */
+  /**
+   * Returns the entry by which the table of {@code sink} keeps log order: without a sequencer, or
+   * for the ties of its sealed time.
+   */
   public static String formatSequencerExemption(String sink) {
     return sink + ":log_order";
   }

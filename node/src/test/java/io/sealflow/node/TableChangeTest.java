@@ -74,6 +74,25 @@ class TableChangeTest {
         largest: {type: deduplicate, input: updates, by: [card, hour], order_by: [revision desc]}
       sinks: [{stream: weekly, key: [card]}, %s]
       """;
+  private static final String SORTED_JOIN_PIPELINE =
+      """
+      pipeline: sorted
+      sources:
+        updates:
+          fields: {card: int64, time: timestamp, revision: int64}
+          derived: {hour: "window(time, '1h')", id: 1000 - revision}
+          seal: [time]
+          session_timeout: never
+        blocks:
+          fields: {card: int64, time: timestamp, revision: int64}
+          derived: {hour: "window(time, '1h')", id: 1000 - revision}
+          seal: [time]
+      components:
+        negative: {type: filter, input: %s, where: revision < 0}
+        joined: {type: join, kind: %s, inputs: {left: updates, right: negative}, on: [card, hour], order_by: [id]}
+        hours: {type: map, input: joined, select: {card: card, hour: hour, revision: revision}}
+      sinks: [blocks, {stream: hours, key: [card]}]
+      """;
   private static final long WEEK_START_MILLIS = 12 * HOUR;
   private static final String SAME_TIME = "time: time";
 
@@ -234,6 +253,33 @@ class TableChangeTest {
 
     assertThat(waitFor(admin.getStatus()).pipelineVersion()).isEqualTo(expectedVersion);
     assertThat(lookUpRevision("hours", 1)).isEqualTo(10L);
+  }
+
+  /**
+   * The reads of a join with {@code blocks} can be reordered; those with {@code updates} cannot.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "V4, left,   updates",
+    "V5, left,   updates",
+    "V4, latest, updates",
+    "V5, latest, updates",
+    "V4, left,   blocks"
+  })
+  void joinThatIsSortedByAnIdKeepsItsLastRecord(RuleVersion rules, String kind, String source) {
+    String text = SORTED_JOIN_PIPELINE.formatted(source, kind);
+    deployWithoutRuleUpgrade(
+        Bundles.create(
+            new PipelineFiles("pipeline.yaml", text, Map.of(), rules), List.of(), Map.of()));
+    waitFor(waitFor(client.openProducer(ProducerOptions.of("blocks", "0"))).seal(2 * HOUR));
+    runRuleUpgrade();
+    sendUpdate(1, HOUR + 1000, 100);
+    sendUpdate(1, HOUR + 2000, 30);
+    waitFor(producer.seal(2 * HOUR));
+
+    assertThat(waitFor(admin.getStatus()).pipelineVersion())
+        .isEqualTo(rules == RuleVersion.V4 ? 2 : 1);
+    assertThat(lookUpRevision("hours", 1)).isEqualTo(30L);
   }
 
   /** The sink {@code largest} makes the controllers switch the rules. */

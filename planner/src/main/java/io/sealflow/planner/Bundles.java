@@ -4,6 +4,7 @@ import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.analyzer.Analysis;
 import io.sealflow.analyzer.Analyzer;
+import io.sealflow.analyzer.LogOrder;
 import io.sealflow.analyzer.TableAnalysis;
 import io.sealflow.model.Component;
 import io.sealflow.model.Diagnostic;
@@ -154,7 +155,7 @@ public final class Bundles {
   /**
    * Returns the entries of {@link TimestampDefaults#millisecondNames} that let a successor of the
    * planned {@code bundle} continue what was deployed before the rules V5: durations over local
-   * windows, and tables without a sequencer.
+   * windows, and tables that follow the order of a log.
    */
   public static Set<String> findExemptions(Bundle bundle) {
     Pipeline pipeline;
@@ -172,13 +173,18 @@ public final class Bundles {
           .map(diagnostic -> Objects.requireNonNull(diagnostic.component()))
           .forEach(name -> names.add(TimestampDefaults.formatTransitionExemption(name)));
       analysis.tables().stream()
-          .filter(
-              table ->
-                  table.lastRecord() == TableAnalysis.LastRecord.ORDER
-                      && table.logComponent() != null)
+          .filter(table -> losesLogOrder(analysis, table))
           .forEach(table -> names.add(TimestampDefaults.formatSequencerExemption(table.sink())));
     }
     return names;
+  }
+
+  /** Returns whether a sequencer, or the fields of tied records, would replace a log's order. */
+  private static boolean losesLogOrder(Analysis analysis, TableAnalysis table) {
+    LogOrder order = LogOrder.find(analysis, table.sink());
+    return order != null
+        && order.holdsKey(table.key())
+        && (table.lastRecord() == TableAnalysis.LastRecord.ORDER || table.logComponent() == null);
   }
 
   private static Pipeline loadByCurrentRules(Bundle bundle, ClassLoader classLoader) {

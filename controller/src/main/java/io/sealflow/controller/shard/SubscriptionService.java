@@ -162,8 +162,7 @@ public final class SubscriptionService {
     List<LogPosition> positions =
         logs.stream().map(log -> new LogPosition(log, metadata.getTruncationOffset(log))).toList();
     SinkSubscription created =
-        new SinkSubscription(
-            sink, storedName, 0, positions, new byte[0], random.nextLong(), actor);
+        new SinkSubscription(sink, storedName, 0, positions, new byte[0], random.nextLong(), actor);
     transaction.require(RecordKey.ofSubscription(sink, request.name())).put(created);
     return created;
   }
@@ -253,8 +252,9 @@ public final class SubscriptionService {
     }
     Principal owner = stored.owner();
     SinkSubscription committed =
-        subscription.withName(stored.name()).withOwner(
-            owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
+        subscription
+            .withName(stored.name())
+            .withOwner(owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
     transaction.put(committed);
     return committed;
   }
@@ -280,7 +280,8 @@ public final class SubscriptionService {
     RecordKey key = RecordKey.ofSubscription(sink, resolveName(sink, request.name(), actor));
     authorizeOwner(actor, metadata.getRecord(key, SinkSubscription.class));
     checkDeletionToken(request.sink(), request.name(), request.expectedToken());
-    deletions.recordDeletion(getKey(request.sink(), request.name()), context.getLoop().getMonotonicNanos());
+    deletions.recordDeletion(
+        getKey(request.sink(), request.name()), context.getLoop().getMonotonicNanos());
     CallTransactions.commitAndReply(
         context.getStore(),
         call,

@@ -73,7 +73,9 @@ public final class RuleCorrections {
       earlier.analysis().tables().stream()
           .filter(table -> dependsOnSteps(earlier.analysis(), table))
           .filter(
-              table -> !after.graph().getPipeline().sequencerExemptSinks().contains(table.sink()))
+              table ->
+                  table.timeField() != null
+                      || !after.graph().getPipeline().sequencerExemptSinks().contains(table.sink()))
           .filter(table -> !selectsByArrival(after.topology(), table.sink()))
           .forEach(table -> names.add(table.sink()));
       getTasks(after)

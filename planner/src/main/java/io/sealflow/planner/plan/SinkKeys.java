@@ -27,6 +27,7 @@ public final class SinkKeys {
           logs != null
               && !logs.ordersTies()
               && table != null
+              && table.logComponent() == null
               && table.lastRecord() == TableAnalysis.LastRecord.SEALED_TIME;
       shardCopies = logs == null || hasUnorderedTies ? null : logs.shardCopies();
     }

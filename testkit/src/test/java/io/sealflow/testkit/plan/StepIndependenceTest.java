@@ -44,6 +44,37 @@ class StepIndependenceTest {
               case 3, 4 -> generateWindowedComponent(random);
               default -> RandomPipelines.generateText(random, random.nextInt(2, 9));
             });
+    checkTables(text, random);
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sealflow.testkit.plan.PlannedExecutionTest#getSeeds")
+  void tablesOfJoinsWithinOneSourceDoNotDependOnSteps(long seed) {
+    Random random = new Random(new Random(seed).nextLong());
+    checkTables(declareKeys(generateSelfJoin(random)), random);
+  }
+
+  private static String generateSelfJoin(Random random) {
+    String text =
+        """
+        pipeline: test
+        sources:
+        %scomponents:
+          some: {type: filter, input: a, where: v > 7}
+          result: {type: join, kind: %s, inputs: {left: a, right: some}, on: %s, order_by: %s}
+        sinks: [result]
+        """
+            .formatted(
+                RandomSources.generateSource(random, "a", pickText(random, "[ts]", "[k, ts]")),
+                pickText(random, "left", "anti", "latest"),
+                pickText(random, "[k, w10]", "[w70, k]", "[v, w100]", "[w70, k, w10]"),
+                pickText(random, "[id]", "[v desc]", "[w100, v]", "[ts desc]"));
+    return Analyzer.analyze(PipelineLoader.loadText(text)).hasErrors()
+        ? generateSelfJoin(random)
+        : text;
+  }
+
+  private static void checkTables(String text, Random random) {
     CompiledPipeline compiled = compilePipeline(text, 3);
     LocalPipeline split = createPipeline(compiled, random);
     LocalPipeline merged = createPipeline(compilePipeline(text, 1), random);
