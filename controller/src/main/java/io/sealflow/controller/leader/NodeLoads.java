@@ -29,6 +29,9 @@ public final class NodeLoads {
    */
   public static final double LOW_LOAD = 0.5;
 
+  /** Smaller differences between two loads are within their noise. */
+  public static final double MIN_LOAD_DIFFERENCE = 0.15;
+
   /** A wait for the disk of this length counts like a saturated event loop. */
   private static final double FULL_ACKNOWLEDGEMENT_NANOS = 20e6;
 

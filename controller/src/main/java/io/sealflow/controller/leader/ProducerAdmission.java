@@ -27,6 +27,9 @@ public interface ProducerAdmission {
   /** Returns whether the producer of {@code log} leaves its set as soon as the log is closed. */
   boolean isRemovalPending(LogId log);
 
+  /** Returns whether a replica has reported a message of the log's writer after {@code nanos}. */
+  boolean hasContactSince(LogId log, long nanos);
+
   /** Records the size of the marks of a producer's log that are neither closed nor archived. */
   void recordUnclosedBytes(LogId log, long byteCount);
 

@@ -23,9 +23,6 @@ final class LogBalancer {
   /** Below this load, a node seldom makes an append wait. */
   private static final double MIN_SOURCE_LOAD = 0.4;
 
-  /** Smaller differences between two loads are within their noise. */
-  private static final double MIN_LOAD_DIFFERENCE = 0.15;
-
   /** A difference must last for this many rounds, so that a burst on one node moves nothing. */
   private static final int MIN_UNEQUAL_ROUND_COUNT = 8;
 
@@ -154,7 +151,7 @@ final class LogBalancer {
       if (isZoneBusy
           || source.load != source.measuredLoad
           || source.load <= MIN_SOURCE_LOAD
-          || source.load - nodes.getFirst().measuredLoad <= MIN_LOAD_DIFFERENCE
+          || source.load - nodes.getFirst().measuredLoad <= NodeLoads.MIN_LOAD_DIFFERENCE
           || !context.getOutages().isUpFor(nodeId, ReplicaSelector.LOAD_WINDOW)) {
         unequalRoundCounts.remove(nodeId);
         continue;

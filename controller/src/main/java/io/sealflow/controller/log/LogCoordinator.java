@@ -61,7 +61,7 @@ public final class LogCoordinator implements LogCloser {
 
     selector = new ReplicaSelector(context);
     sendLimiter = new RecordSendLimiter(context.getLoop());
-    joinLimiter = new JoinLimiter(context);
+    joinLimiter = new JoinLimiter(context.getLoop(), admission);
     mover = new SegmentMover(context, selector);
     balancer = new LogBalancer(context, selector, controllers, mover);
     for (WrittenLog log : metadata.getWrittenLogs()) {
@@ -80,10 +80,7 @@ public final class LogCoordinator implements LogCloser {
         .getLoop()
         .scheduleRepeating(
             TICK_PERIOD,
-            () -> {
-              joinLimiter.startJoins();
-              List.copyOf(controllers.values()).forEach(LogController::handleTick);
-            });
+            () -> List.copyOf(controllers.values()).forEach(LogController::handleTick));
     context.getLoop().scheduleRepeating(MAINTENANCE_PERIOD, this::runMaintenance);
   }
 

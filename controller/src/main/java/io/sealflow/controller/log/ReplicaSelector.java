@@ -18,12 +18,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +62,31 @@ final class ReplicaSelector {
     processCount = NodeRecord.countProcesses(ingestNodes);
     liveCount = NodeRecord.countProcesses(ingestNodes.stream().filter(NodeRecord::live).toList());
     nodeChangeVersion = ingestNodes.equals(previousNodes) ? nodeChangeVersion : version;
-    ranking.setNodes(
-        ingestNodes,
-        ingestNodes.stream()
-            .map(node -> node.spec().id())
-            .filter(nodeId -> loads.getIngestLoad(nodeId, LOAD_WINDOW) > NodeLoads.HIGH_LOAD)
-            .collect(Collectors.toSet()));
+    ranking.setNodes(ingestNodes, findOverloadedNodes());
+  }
+
+  /**
+   * Returns the nodes that get no new log. In a zone that is busy as a whole, as with cold code,
+   * the few nodes below the limit would otherwise get all logs until their next loads are known.
+   */
+  private Set<Integer> findOverloadedNodes() {
+    Map<String, Map<Integer, Double>> loadsByZone = new HashMap<>();
+    for (NodeRecord node : ingestNodes) {
+      if (node.isEligibleFor(NodeRole.INGEST)) {
+        loadsByZone
+            .computeIfAbsent(node.spec().zone(), _ -> new HashMap<>())
+            .put(node.spec().id(), loads.getIngestLoad(node.spec().id(), LOAD_WINDOW));
+      }
+    }
+    Set<Integer> nodeIds = new HashSet<>();
+    for (Map<Integer, Double> zoneLoads : loadsByZone.values()) {
+      double medianLoad =
+          zoneLoads.values().stream().sorted().toList().get((zoneLoads.size() - 1) / 2);
+      double maxLoad = Math.max(NodeLoads.HIGH_LOAD, medianLoad + NodeLoads.MIN_LOAD_DIFFERENCE);
+      zoneLoads.values().removeIf(load -> load <= maxLoad);
+      nodeIds.addAll(zoneLoads.keySet());
+    }
+    return nodeIds;
   }
 
   /** Returns a number that changes with {@link #refreshNodes}. */

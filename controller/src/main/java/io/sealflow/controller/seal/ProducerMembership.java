@@ -235,6 +235,11 @@ public final class ProducerMembership implements ProducerAdmission {
   }
 
   @Override
+  public boolean hasContactSince(LogId log, long nanos) {
+    return progress.hasContactSince(log, nanos);
+  }
+
+  @Override
   public void recordUnclosedBytes(LogId log, long byteCount) {
     progress.recordUnclosedBytes(log, byteCount);
   }

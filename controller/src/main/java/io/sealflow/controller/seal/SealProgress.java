@@ -81,6 +81,11 @@ public final class SealProgress {
     return producer == null ? 0 : producer.committedOffset;
   }
 
+  boolean hasContactSince(LogId log, long nanos) {
+    ProducerEntry producer = findProducer(log.group().index(), log.index());
+    return producer != null && producer.lastContactNanos >= nanos;
+  }
+
   void recordUnclosedBytes(LogId log, long byteCount) {
     ProducerEntry producer = findProducer(log.group().index(), log.index());
     if (producer != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.simulator.SimulatedClient;
@@ -173,6 +174,20 @@ class LogPlacementTest {
     cluster.busyShare = nodeId -> nodeId == 6 ? 0.55 : 0.99;
     cluster.runFor(60_000);
     assertThat(getSegments()).isEqualTo(segments);
+  }
+
+  @Test
+  void spreadsNewLogsOverAZoneWhoseNodesAreAllBusy() {
+    cluster.busyShare = nodeId -> nodeId == 6 ? 0.65 : 0.75;
+    cluster.runFor(12_000);
+
+    SimulatedClient process = cluster.simulation.addClient();
+    SealflowClient client = cluster.connect(process);
+    for (int index = 0; index < 12; index++) {
+      cluster.await(client.openProducer(ProducerOptions.of(LogCluster.SOURCE, "new-" + index)));
+    }
+
+    assertThat(FIRST_ZONE.stream().map(this::countOpenSegments)).containsOnly(8);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.control.CallMessages.NotLeader;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -13,6 +14,7 @@ import io.sealflow.storage.journal.JournalSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,38 @@ class ProducerStormTest {
     }
 
     assertThat(openings).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void admitsFewProducersWhileTheirWritersDoNotReachTheReplicas() {
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.Appends));
+    List<CompletableFuture<Producer>> openings = startOpenings(5 * PRODUCER_COUNT);
+
+    cluster.runFor(2500);
+    assertThat(cluster.getMetadata().getProducers(0)).hasSizeLessThan(PRODUCER_COUNT);
+
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.runFor(2500);
+    assertThat(openings).allMatch(opening -> opening.state() == Future.State.SUCCESS);
+  }
+
+  @Test
+  void sendsFewCallsToFollowersWhileASlowLeaderAnswersOthers() {
+    SealflowClient client = cluster.connect(process);
+    cluster.await(client.openProducer(ProducerOptions.of(LogCluster.SOURCE, "first")));
+    LogCluster.CONTROLLER_IDS.forEach(
+        nodeId -> cluster.simulation.getNode(nodeId).setTaskCost(Duration.ofMillis(1)));
+
+    IntStream.range(0, 3 * PRODUCER_COUNT)
+        .mapToObj(index -> client.openProducer(ProducerOptions.of(LogCluster.SOURCE, "p" + index)))
+        .toList()
+        .forEach(cluster::await);
+
+    assertThat(cluster.simulation.getNetwork().getMessageCount(NotLeader.class))
+        .isLessThan(10 * 3 * PRODUCER_COUNT);
   }
 
   @Test

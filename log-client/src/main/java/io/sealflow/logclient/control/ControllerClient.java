@@ -23,6 +23,7 @@ import io.sealflow.protocol.wire.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,10 @@ public final class ControllerClient {
   private int controllerSetVersion;
   private int refreshCount;
   private int leaderId;
+
+  /** By controller, the count of its answers as the leader. */
+  private final Map<Integer, Long> answerCounts = new HashMap<>();
+
   private CallStamp latestStamp = CallStamp.NONE;
 
   public ControllerClient(EventLoop loop, Network network, List<Integer> controllerIds) {
@@ -157,6 +162,9 @@ public final class ControllerClient {
         type,
         (peer, answer) -> {
           router.recordAnswer(peer);
+          if (!(answer instanceof NotLeader)) {
+            answerCounts.merge(peer.getNodeId(), 1L, Long::sum);
+          }
           handler.accept(peer, answer);
         });
   }
@@ -235,6 +243,7 @@ public final class ControllerClient {
     private boolean hasBeenRefused;
     private int sendCount;
     private boolean isTargetResponsive;
+    private long answerCountAtSend;
 
     PendingCall(
         ControlRequest<R> request,
@@ -268,6 +277,7 @@ public final class ControllerClient {
       isTargetResponsive = isFirstCopy;
       isFirstCopy = false;
       targetId = leaderId;
+      answerCountAtSend = answerCounts.getOrDefault(targetId, 0L);
       sendCount++;
       router.sendCall(targetId, message);
       setTimer(getBackoff(isQueued ? QUEUED_RETRY_DELAY : FIRST_RETRY_DELAY), this::retry);
@@ -308,7 +318,9 @@ public final class ControllerClient {
       }
     }
 
+    /** A leader that answers earlier calls is busy, and copies for the others would add to that. */
     private void retry() {
+      isTargetResponsive |= answerCounts.getOrDefault(targetId, 0L) > answerCountAtSend;
       if (!isTargetResponsive) {
         router.recordTimeout(targetId);
         skipController(targetId);

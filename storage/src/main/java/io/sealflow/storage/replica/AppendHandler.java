@@ -296,7 +296,8 @@ final class AppendHandler {
       if (session.segmentNumber != tail.segmentNumber) {
         session.segmentNumber = tail.segmentNumber;
         session.silentSinceNanos = nowNanos;
-      } else if (nowNanos - session.silentSinceNanos >= SILENCE_NANOS) {
+      } else if (nowNanos - session.silentSinceNanos >= SILENCE_NANOS / 2) {
+        // The last heartbeats of a stalled process are spread, so its logs time out one by one.
         silent.add(session);
       } else if (session.peer != null && nowNanos - session.lastContactNanos < SILENCE_NANOS / 2) {
         activePeers.add(session.peer);
@@ -311,6 +312,7 @@ final class AppendHandler {
     boolean isMassSilence =
         silent.stream().filter(mayResume).count() > MAX_INDEPENDENT_SILENCE_COUNT;
     return silent.stream()
+        .filter(session -> nowNanos - session.silentSinceNanos >= SILENCE_NANOS)
         .filter(session -> !(isMassSilence && mayResume.test(session)))
         .map(session -> new SegmentId(session.replica.log, session.segmentNumber))
         .toList();
