@@ -70,6 +70,15 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean hasLostVotes(LogId log) {
+    boolean hasLostVotes = false;
+    for (CommittedLogs role : roles) {
+      hasLostVotes |= role.hasLostVotes(log);
+    }
+    return hasLostVotes && isRegistered;
+  }
+
+  @Override
   public boolean isRecovering(LogId log) {
     boolean isRecovering = !isRegistered;
     for (CommittedLogs role : roles) {

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a consumer without a cursor starts, and when it has caught up. */
@@ -116,6 +117,53 @@ class ConsumerBoundsTest {
     dropMessages();
 
     assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).containsExactly(1L);
+  }
+
+  /** Node 3 lags, node 4 restarts, and the only other node with the entry is silent meanwhile. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, 700", "false, false, 15000", "false, true, 700", "false, true, 15000",
+    "true,  false, 700", "true,  false, 15000", "true,  true, 700", "true,  true, 15000"
+  })
+  void doesNotCatchUpAtTheEndOfALaggingAndARestartedReplica(
+      boolean isComputed, boolean losesDisk, long silenceMillis) {
+    if (isComputed) {
+      pipeline.replacePipeline(NUMBERED);
+    }
+    ConsumerOptions options = isComputed ? ConsumerOptions.of("numbered") : CONSUMER;
+    pipeline.produceRecords(producer, 1);
+    SinkConsumer earlier = pipeline.waitFor(pipeline.client.openConsumer(options));
+    assertThat(pipeline.readIds(earlier, ids -> !ids.isEmpty())).containsExactly(0L);
+    Cursor cursor = earlier.getCursor();
+    pipeline.waitFor(client.openConsumer(options)).close();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> reachesLaggingNode(sender, receiver));
+    pipeline.waitFor(pipeline.sendEvents(producer, 1));
+    assertThat(pipeline.readIds(earlier, ids -> !ids.isEmpty())).containsExactly(1L);
+
+    simulation
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                sender != INFORMED_NODE_ID
+                    && (receiver != process.getAddress() || !(message instanceof FeedMessages.Data))
+                    && !(message instanceof LogMessages.Appends && sender < 0));
+    simulation.getNode(4).crash();
+    if (losesDisk) {
+      simulation.getNode(4).getDisk().wipe();
+    }
+    simulation.getNode(4).restart();
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(options.withCursor(cursor)));
+    simulation.runFor(Duration.ofMillis(silenceMillis));
+    dropMessages();
+
+    assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).containsExactly(1L);
+  }
+
+  private boolean reachesLaggingNode(int sender, int receiver) {
+    return receiver != 3 || sender == process.getAddress() || (sender >= 0 && sender <= 3);
   }
 
   @Test

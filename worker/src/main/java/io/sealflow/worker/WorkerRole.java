@@ -169,6 +169,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   @Override
+  public boolean hasLostVotes(LogId log) {
+    return resources.computedLogs().hasLostVotes(log);
+  }
+
+  @Override
   public boolean isStopped(LogId log) {
     return resources.computedLogs().isStopped(log);
   }

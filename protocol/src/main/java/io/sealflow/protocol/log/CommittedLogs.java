@@ -48,6 +48,14 @@ public interface CommittedLogs {
   }
 
   /**
+   * Returns whether entries of {@code log} beyond {@link #getCommittedOffset} may have been
+   * committed with the vote of a disk that this replica lacks.
+   */
+  default boolean hasLostVotes(LogId log) {
+    return false;
+  }
+
+  /**
    * Calls {@code listener} with a log whose committed offset has advanced. It must only take note.
    */
   default void addCommitListener(Consumer<LogId> listener) {}

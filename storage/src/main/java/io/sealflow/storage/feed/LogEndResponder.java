@@ -65,6 +65,7 @@ final class LogEndResponder {
 
   private long getEndOffset(LogId log, boolean includesStopped) {
     return locator.getLastReplicaNodes(log).contains(nodeId)
+            && !logs.hasLostVotes(log)
             && (!logs.isRecovering(log) || (includesStopped && logs.isStopped(log)))
         ? logs.getCommittedOffset(log)
         : FeedMessages.UNAVAILABLE;

@@ -37,6 +37,10 @@ public final class ComputedLogs implements CommittedLogs {
   private final Set<ComputedLog> unsyncedLogs = new LinkedHashSet<>();
   private final Map<Integer, Long> peerIncarnations = new HashMap<>();
   private final Map<LogId, VoteHistory> voteHistories = new HashMap<>();
+
+  /** The end of each log at the time when it had all entries of its lost votes again. */
+  private final Map<LogId, Long> recomputedOffsets = new HashMap<>();
+
   private Consumer<LogId> commitListener = _ -> {};
   private boolean isSyncing;
   private long mismatchCount;
@@ -95,7 +99,9 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   public void setVoteHistory(LogId log, VoteHistory history) {
-    voteHistories.put(log, history);
+    if (voteHistories.put(log, history) == VoteHistory.LOST && history == VoteHistory.COMPLETE) {
+      recomputedOffsets.put(log, getStoredOffset(log));
+    }
   }
 
   VoteHistory getVoteHistory(LogId log) {
@@ -139,6 +145,12 @@ public final class ComputedLogs implements CommittedLogs {
   public boolean isUpToDate(LogId log) {
     ComputedLog computed = logs.get(log);
     return computed != null && computed.isUpToDate();
+  }
+
+  @Override
+  public boolean hasLostVotes(LogId log) {
+    return getVoteHistory(log) == VoteHistory.LOST
+        || getCommittedOffset(log) < recomputedOffsets.getOrDefault(log, 0L);
   }
 
   @Override
