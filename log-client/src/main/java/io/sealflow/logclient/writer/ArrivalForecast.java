@@ -68,6 +68,20 @@ public final class ArrivalForecast {
     limitDelay(sender, nowNanos);
   }
 
+  /**
+   * Returns whether a request of {@code sender} may wait for the next periodic sender's group: one
+   * is expected, and {@code sender} has been silent for longer than any such period.
+   */
+  public boolean tryDeferRequest(Sender sender, boolean isArrival, long nowNanos) {
+    if (nowNanos - sender.lastNanos <= MAX_PERIOD_NANOS || !hasPeriodicSender(nowNanos)) {
+      return false;
+    }
+    if (isArrival) {
+      sender.recordArrival(nowNanos);
+    }
+    return true;
+  }
+
   /** Adds a request that does not follow the period of {@code sender}, such as a heartbeat. */
   public void limitDelay(Sender sender, long nowNanos) {
     long delayNanos = Math.min(maxDelayNanos, sender.periodNanos * MAX_DELAY_PERCENT / 100);

@@ -476,7 +476,7 @@ final class AppendHandler {
   }
 
   private void queueAcknowledgement(WriterSession session, boolean hasEntries, long nowNanos) {
-    syncs.addRequest(session.arrivals, hasEntries, nowNanos);
+    syncs.addRequest(session.replica.log, session.arrivals, hasEntries, nowNanos);
     if (!session.acknowledgementQueued) {
       session.acknowledgementQueued = true;
       unacknowledgedSessions.add(session);

@@ -2,6 +2,8 @@ package io.sealflow.storage.replica;
 
 import io.sealflow.logclient.writer.ArrivalForecast;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.storage.journal.Journal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyncScheduler {
   private static final long MAX_APPEND_DELAY_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_SPORADIC_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   private static final Duration MAX_DEFERRAL = Duration.ofNanos(ArrivalForecast.MAX_PERIOD_NANOS);
 
   private final EventLoop loop;
@@ -36,8 +39,16 @@ final class SyncScheduler {
     groupListener = listener;
   }
 
-  /** Adds a request for an acknowledgement to the open group. */
-  void addRequest(ArrivalForecast.Sender writer, boolean hasEntries, long nowNanos) {
+  /**
+   * Adds a request for an acknowledgement to the open group. No producer and no sequencer waits for
+   * a heartbeat or a stage's sporadic output, so these cause no fsync between periodic ones.
+   */
+  void addRequest(LogId log, ArrivalForecast.Sender writer, boolean hasEntries, long nowNanos) {
+    if ((!hasEntries || log.group().kind() == LogGroup.Kind.OUTPUT)
+        && forecast.tryDeferRequest(writer, hasEntries, nowNanos)) {
+      closeGroupWithin(MAX_SPORADIC_DELAY_NANOS, nowNanos);
+      return;
+    }
     if (hasEntries) {
       forecast.addArrival(writer, nowNanos);
     } else {
@@ -67,7 +78,13 @@ final class SyncScheduler {
     long delayNanos = forecast.getDelayNanos(nowNanos);
     if (delayNanos == 0) {
       closeGroup();
-    } else if (groupTimer == null || nowNanos + delayNanos < groupTimerNanos) {
+    } else {
+      closeGroupWithin(delayNanos, nowNanos);
+    }
+  }
+
+  private void closeGroupWithin(long delayNanos, long nowNanos) {
+    if (groupTimer == null || nowNanos + delayNanos < groupTimerNanos) {
       cancelGroupTimer();
       groupTimerNanos = nowNanos + delayNanos;
       groupTimer = loop.schedule(Duration.ofNanos(delayNanos), this::closeGroup);
