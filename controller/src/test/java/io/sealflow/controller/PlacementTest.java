@@ -11,6 +11,7 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -128,6 +129,41 @@ class PlacementTest {
 
     cluster.replicaBusyShare = _ -> 0.12;
     cluster.waitUntil(() -> getShardCount(6) == 4);
+  }
+
+  @Test
+  void replicasStayIfManyWorkersDelayTheOutput() {
+    start(60, 20);
+    cluster.replicaBusyShare = _ -> 0.2;
+    cluster.runForSeconds(100);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+
+    // The workers report it one after another.
+    for (int second = 1; second <= 30; second++) {
+      int endNodeId = 6 + second;
+      cluster.isDelayingOutput = nodeId -> nodeId < endNodeId && nodeId % 3 != 0;
+      cluster.runForSeconds(1);
+    }
+    cluster.runForSeconds(100);
+
+    List<ShardPlacement> moved = new ArrayList<>(cluster.getMetadata().getShardPlacements());
+    moved.removeAll(placements);
+    assertThat(moved).hasSizeBetween(1, 3);
+  }
+
+  @Test
+  void countsAreNotEvenedOutWhileAMovedSlowReplicaCatchesUp() {
+    start(9, 3);
+    cluster.replicaBusyShare = _ -> 0.2;
+    cluster.runForSeconds(100);
+    cluster.isDelayingOutput = nodeId -> nodeId == 6;
+    cluster.waitUntil(() -> getShardCount(6) == 0);
+    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+
+    cluster.isDelayingOutput = _ -> false;
+    cluster.runForSeconds(80);
+    assertThat(cluster.getMetadata().getShardPlacements()).isEqualTo(placements);
+    cluster.waitUntil(() -> getShardCount(6) == 1);
   }
 
   @Test

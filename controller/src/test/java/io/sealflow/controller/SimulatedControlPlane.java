@@ -61,6 +61,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -104,6 +105,9 @@ final class SimulatedControlPlane {
 
   /** By node id, the share of a worker's time that each of its replicas takes. */
   IntToDoubleFunction replicaBusyShare = _ -> 0;
+
+  /** By node id, whether the worker's replicas report that they delay the output. */
+  IntPredicate isDelayingOutput = _ -> false;
 
   BiConsumer<NodeContext, ControllerRole> onControllerStart = (_, _) -> {};
 
@@ -367,11 +371,14 @@ final class SimulatedControlPlane {
                 .get()
                 .map(placement -> shardScript.getStatus(nodeId, placement))
                 .filter(Objects::nonNull)
-                .map(status -> withBusyNanos(status, replicaBusyNanos.get()))
+                .map(
+                    status ->
+                        withLoad(status, replicaBusyNanos.get(), isDelayingOutput.test(nodeId)))
                 .toList());
   }
 
-  private static ShardStatus withBusyNanos(ShardStatus status, long busyNanos) {
+  private static ShardStatus withLoad(
+      ShardStatus status, long busyNanos, boolean isDelayingOutput) {
     return new ShardStatus(
         status.stage(),
         status.shard(),
@@ -387,7 +394,7 @@ final class SimulatedControlPlane {
         status.alarm(),
         status.cuts(),
         status.recordEnds(),
-        status.isDelayingOutput(),
+        isDelayingOutput,
         status.checkpointBytes(),
         status.isDeferringInput(),
         status.stepSliceCount());

@@ -20,11 +20,29 @@ final class DeltaHistory {
   private static final int MAX_DELTA_COUNT = 4096;
   private static final long MAX_TOTAL_BYTES = 16 << 20;
   private static final int MAX_UPDATE_BYTES = 256 << 10;
+
+  /** A follower that is further behind than this many snapshots reads another snapshot. */
+  private static final int MAX_SNAPSHOT_MULTIPLE = 3;
+
   private static final byte[] OUT_OF_SCOPE = {};
 
   private final NavigableMap<Long, Map<MetadataScope, byte[]>> encodings = new TreeMap<>();
   private long baseVersion;
   private long totalBytes;
+  private long requiredVersion = Long.MAX_VALUE;
+  private long snapshotBytes;
+
+  /**
+   * Retains the deltas after {@code version} beyond the usual limits. Otherwise a snapshot whose
+   * transfer outlasts the history is outdated on arrival, and so is each following one.
+   */
+  void setRequiredVersion(long version) {
+    requiredVersion = version;
+  }
+
+  void recordSnapshotBytes(long byteCount) {
+    snapshotBytes = Math.max(snapshotBytes, byteCount);
+  }
 
   /** Records the change that created {@code version}. A snapshot restarts the history. */
   void addChange(long version, MetadataChange change, int featureLevel) {
@@ -41,11 +59,16 @@ final class DeltaHistory {
     }
     encodings.put(version, byScope);
     totalBytes += getByteCount(byScope);
-    while (encodings.size() > MAX_DELTA_COUNT
-        || (totalBytes > MAX_TOTAL_BYTES && encodings.size() > 1)) {
+    while (encodings.size() > 1 && exceedsLimit()) {
       baseVersion = encodings.firstKey();
       totalBytes -= getByteCount(encodings.pollFirstEntry().getValue());
     }
+  }
+
+  private boolean exceedsLimit() {
+    return encodings.firstKey() > requiredVersion
+        ? totalBytes > MAX_TOTAL_BYTES + MAX_SNAPSHOT_MULTIPLE * snapshotBytes
+        : totalBytes > MAX_TOTAL_BYTES || encodings.size() > MAX_DELTA_COUNT;
   }
 
   /** Returns whether every delta after {@code version} is retained. */
@@ -72,6 +95,13 @@ final class DeltaHistory {
     return new MetadataUpdate(fromVersion, toVersion, deltas);
   }
 
+  /** Returns the size of the retained deltas from {@code fromVersion} to {@code toVersion}. */
+  long countBytes(MetadataScope scope, long fromVersion, long toVersion) {
+    return encodings.subMap(fromVersion, false, toVersion, true).values().stream()
+        .mapToLong(byScope -> byScope.getOrDefault(scope, OUT_OF_SCOPE).length)
+        .sum();
+  }
+
   private static long getByteCount(Map<MetadataScope, byte[]> byScope) {
     return byScope.values().stream().mapToLong(bytes -> bytes.length).sum();
   }
@@ -84,7 +114,10 @@ final class DeltaHistory {
       return OUT_OF_SCOPE;
     }
     List<MetadataRecord> puts =
-        delta.puts().stream().filter(record -> scope.includes(record.getKey())).toList();
+        delta.puts().stream()
+            .filter(record -> scope.includes(record.getKey()))
+            .map(scope::restrictRecord)
+            .toList();
     List<RecordKey> deletes = delta.deletes().stream().filter(scope::includes).toList();
     return puts.isEmpty() && deletes.isEmpty()
         ? OUT_OF_SCOPE

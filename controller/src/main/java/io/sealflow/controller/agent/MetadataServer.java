@@ -32,11 +32,22 @@ final class MetadataServer {
   private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofMillis(1500);
   private static final int CHUNK_BYTES = 256 << 10;
 
+  /** Heartbeats wait behind updates, so few of those may be unacknowledged. */
+  private static final int WINDOW_BYTES = 4 * MetadataFollower.ACKNOWLEDGEMENT_BYTES;
+
+  private static final long MIN_RESEND_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Extends the resend timeout, so that a link of 500 KB/s gets no duplicates. */
+  private static final long RESEND_NANOS_PER_BYTE = 2000;
+
   private static final class Subscriber {
     final MetadataScope scope;
     long sentVersion;
     // What had been sent at the previous renewal, and must have arrived by the next one.
     long expectedVersion;
+    long followedVersion;
+    // When the subscriber last advanced, had everything expected, or was sent updates again.
+    long progressNanos;
     long offeredSnapshotVersion;
     long renewalNanos;
 
@@ -62,7 +73,7 @@ final class MetadataServer {
             loop, ControlIntervals.createInterval(metadata, PUSH_INTERVAL), this::pushUpdates);
     metadata.addListener(this::handleChange);
     network.setHandler(Follow.class, this::handleFollow);
-    network.setHandler(Probe.class, (peer, _) -> peer.send(follower.getLeaderStatus()));
+    network.setHandler(Probe.class, (peer, _) -> peer.send(follower.getRelayedStatus()));
     network.setHandler(FetchSnapshot.class, this::handleFetch);
     loop.scheduleRepeating(Duration.ofSeconds(1), this::removeExpiredState);
   }
@@ -73,7 +84,7 @@ final class MetadataServer {
 
   /** Tells the following nodes of a new leader without waiting for their next heartbeat. */
   void pushLeaderStatus() {
-    subscribers.keySet().forEach(peer -> peer.send(follower.getLeaderStatus()));
+    subscribers.keySet().forEach(peer -> peer.send(follower.getRelayedStatus()));
   }
 
   private void handleChange(MetadataChange change) {
@@ -114,19 +125,44 @@ final class MetadataServer {
       subscriber = new Subscriber(follow.scope());
       subscribers.put(peer, subscriber);
     }
-    if (follow.version() < subscriber.expectedVersion
-        || follow.version() > subscriber.sentVersion) {
-      subscriber.sentVersion = follow.version();
-      subscriber.offeredSnapshotVersion = 0;
-    }
-    subscriber.renewalNanos = loop.getMonotonicNanos();
-    peer.send(follower.getLeaderStatus());
+    renewSubscription(subscriber, follow.version());
+    peer.send(follower.getRelayedStatus());
     if (needsSnapshot(subscriber)) {
       offerSnapshot(peer, subscriber);
     } else {
       pushUpdate(peer, subscriber, true);
     }
     subscriber.expectedVersion = subscriber.sentVersion;
+  }
+
+  private void renewSubscription(Subscriber subscriber, long version) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (version > subscriber.followedVersion || version >= subscriber.expectedVersion) {
+      subscriber.progressNanos = nowNanos;
+    }
+    subscriber.followedVersion = version;
+    subscriber.renewalNanos = nowNanos;
+    if (version > subscriber.sentVersion
+        || nowNanos - subscriber.progressNanos
+            >= MIN_RESEND_NANOS + RESEND_NANOS_PER_BYTE * getUnacknowledgedBytes(subscriber)) {
+      subscriber.sentVersion = version;
+      subscriber.offeredSnapshotVersion = 0;
+      subscriber.progressNanos = nowNanos;
+    }
+  }
+
+  private long getUnacknowledgedBytes(Subscriber subscriber) {
+    return history.countBytes(subscriber.scope, subscriber.followedVersion, subscriber.sentVersion);
+  }
+
+  /** Returns the oldest version from which a subscriber can continue. */
+  private long findRequiredVersion() {
+    return subscribers.values().stream()
+        .mapToLong(
+            subscriber -> Math.max(subscriber.followedVersion, subscriber.offeredSnapshotVersion))
+        .filter(version -> version > 0 && history.covers(version))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns false if this node's later deltas may not apply to the follower's metadata. */
@@ -169,7 +205,9 @@ final class MetadataServer {
   }
 
   private void pushUpdate(Peer peer, Subscriber subscriber, boolean sendsEmptyUpdate) {
-    if (subscriber.sentVersion >= metadata.getVersion() || !peer.isWritable()) {
+    if (subscriber.sentVersion >= metadata.getVersion()
+        || !peer.isWritable()
+        || getUnacknowledgedBytes(subscriber) >= WINDOW_BYTES) {
       return;
     }
     MetadataUpdate update = history.createUpdate(subscriber.scope, subscriber.sentVersion);
@@ -190,6 +228,7 @@ final class MetadataServer {
       snapshots.put(subscriber.scope, snapshot);
     }
     subscriber.offeredSnapshotVersion = snapshot.getVersion();
+    history.setRequiredVersion(findRequiredVersion());
     peer.send(
         new SnapshotChunk(
             snapshot.getVersion(), snapshot.getFeatureLevel(), 0, new byte[0], false, false));
@@ -205,6 +244,7 @@ final class MetadataServer {
     }
 
     SnapshotParts.Part part = snapshot.encodePart(fetch.offset());
+    history.recordSnapshotBytes(snapshot.getEncodedBytes());
     if (fetch.offset() < part.getEndOffset()) {
       int startIndex = fetch.offset() - part.offset();
       int endIndex = Math.min(startIndex + CHUNK_BYTES, part.bytes().length);
@@ -222,6 +262,7 @@ final class MetadataServer {
   private void removeExpiredState() {
     long minRenewalNanos = loop.getMonotonicNanos() - SUBSCRIPTION_TIMEOUT.toNanos();
     subscribers.values().removeIf(subscriber -> subscriber.renewalNanos < minRenewalNanos);
+    history.setRequiredVersion(findRequiredVersion());
     if (subscribers.values().stream().noneMatch(this::needsSnapshot)) {
       snapshots.clear();
     }

@@ -2,6 +2,7 @@ package io.sealflow.controller.shard;
 
 import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
+import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.Replication;
@@ -26,6 +27,9 @@ final class ReplicaMoves {
   private final EventLoop loop;
   private final ShardReports reports;
   private final Map<RecordKey, Long> lastMoveNanos = new HashMap<>();
+
+  /** By node id, when its measured load will reflect its latest move. */
+  private final Map<Integer, Long> settledNanos = new HashMap<>();
 
   ReplicaMoves(EventLoop loop, ShardReports reports) {
     this.loop = loop;
@@ -62,6 +66,15 @@ final class ReplicaMoves {
   boolean hasMovedWithin(ShardPlacement placement, Duration duration) {
     Long moveNanos = lastMoveNanos.get(placement.getKey());
     return moveNanos != null && loop.getMonotonicNanos() - moveNanos < duration.toNanos();
+  }
+
+  /** Records that the measured load of {@code nodeId} is outdated by a move. */
+  void unsettleWorker(int nodeId) {
+    settledNanos.put(nodeId, loop.getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos());
+  }
+
+  boolean isSettled(int nodeId) {
+    return loop.getMonotonicNanos() >= settledNanos.getOrDefault(nodeId, Long.MIN_VALUE);
   }
 
   void moveReplica(

@@ -11,9 +11,7 @@ import io.sealflow.protocol.metadata.ShardPlacement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +34,6 @@ final class ShardRebalancer {
 
   private final LeaderContext context;
   private final ReplicaMoves moves;
-
-  /** By node id, when its measured load will reflect its latest move. */
-  private final Map<Integer, Long> settledNanos = new HashMap<>();
 
   /** The last step at the previous round. A replica that has not applied it has a backlog. */
   private long previousStep;
@@ -64,7 +59,7 @@ final class ShardRebalancer {
         unsettleHost(move.targetId(), loads);
       }
     }
-    targets.removeIf(node -> !isSettled(node.spec().id()));
+    targets.removeIf(node -> !moves.isSettled(node.spec().id()));
     int minCount =
         targets.stream().mapToInt(node -> loads.getTotalCount(node.spec().id())).min().orElse(0);
     unmoved.forEach(placement -> balanceCounts(placement, targets, minCount, loads, transaction));
@@ -74,10 +69,9 @@ final class ShardRebalancer {
   /** The workers of one host share its processors, so a move changes the load of them all. */
   private void unsettleHost(int nodeId, WorkerLoads loads) {
     String host = Objects.requireNonNull(context.getMetadata().getNode(nodeId)).spec().host();
-    long nanos = context.getLoop().getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos();
     loads.getEligibleWorkers().stream()
         .filter(worker -> worker.spec().host().equals(host))
-        .forEach(worker -> settledNanos.put(worker.spec().id(), nanos));
+        .forEach(worker -> moves.unsettleWorker(worker.spec().id()));
   }
 
   private record Move(ShardPlacement placement, int targetId) {}
@@ -158,6 +152,7 @@ final class ShardRebalancer {
   private boolean improvesPlacement(
       ShardPlacement placement, int nodeId, int targetId, WorkerLoads loads) {
     if (loads.isMisplaced(placement.stage(), targetId)
+        || !moves.isSettled(nodeId)
         || !hasSteadyLoad(targetId)
         || !moves.havePeersApplied(placement, nodeId, previousStep)) {
       return false;
@@ -171,11 +166,7 @@ final class ShardRebalancer {
   }
 
   private boolean hasSteadyLoad(int nodeId) {
-    return isSettled(nodeId) && context.getOutages().isUpFor(nodeId, NodeLoads.CATCH_UP_PERIOD);
-  }
-
-  private boolean isSettled(int nodeId) {
-    return context.getLoop().getMonotonicNanos()
-        >= settledNanos.getOrDefault(nodeId, Long.MIN_VALUE);
+    return moves.isSettled(nodeId)
+        && context.getOutages().isUpFor(nodeId, NodeLoads.CATCH_UP_PERIOD);
   }
 }

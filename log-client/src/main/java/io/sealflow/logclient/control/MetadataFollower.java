@@ -26,6 +26,9 @@ public final class MetadataFollower {
   /** A path to the leader that has not worked for this long is considered broken. */
   public static final long MAX_CONTACT_AGE_MILLIS = 2500;
 
+  /** A follower acknowledges updates of this total size without waiting for its heartbeat. */
+  public static final int ACKNOWLEDGEMENT_BYTES = 128 << 10;
+
   private static final Duration CLIENT_PERIOD = Duration.ofMillis(500);
   private static final int MAX_UNANSWERED_COUNT = 3;
   private static final int PROBE_TICK_COUNT = 4;
@@ -100,6 +103,16 @@ public final class MetadataFollower {
 
   public LeaderStatus getLeaderStatus() {
     return new LeaderStatus(leaderId, term, getContactAgeMillis());
+  }
+
+  /**
+   * Returns the status for this node's followers. It cannot serve them while it reads a snapshot,
+   * so they then select another upstream.
+   */
+  public LeaderStatus getRelayedStatus() {
+    return isLocalLeader || !receiver.isReadingSnapshot()
+        ? getLeaderStatus()
+        : new LeaderStatus(leaderId, term, Math.max(getContactAgeMillis(), MAX_CONTACT_AGE_MILLIS));
   }
 
   /** Returns whether the path to a leader has worked recently. */

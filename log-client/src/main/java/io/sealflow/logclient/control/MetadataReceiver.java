@@ -29,6 +29,7 @@ final class MetadataReceiver {
   // Above the metadata's version if the latest deltas were outside the scope.
   private long followedVersion;
   private long gapVersion = -1;
+  private long unacknowledgedBytes;
 
   MetadataReceiver(MetadataScope scope) {
     this.scope = scope;
@@ -40,6 +41,7 @@ final class MetadataReceiver {
 
   /** Renews the subscription at {@code upstream} and resumes a stalled snapshot transfer. */
   void sendFollow(Peer upstream, boolean hasGap) {
+    unacknowledgedBytes = 0;
     upstream.send(
         new Follow(
             metadata.getClusterId(),
@@ -47,10 +49,14 @@ final class MetadataReceiver {
             HistoryPosition.getLatest(metadata).timeline(),
             getVersion(),
             hasGap));
-    if (snapshotVersion > getVersion() && !isSnapshotAdvancing) {
+    if (isReadingSnapshot() && !isSnapshotAdvancing) {
       upstream.send(new FetchSnapshot(scope, snapshotVersion, snapshotOffset));
     }
     isSnapshotAdvancing = false;
+  }
+
+  boolean isReadingSnapshot() {
+    return snapshotVersion > getVersion();
   }
 
   void discardSnapshot() {
@@ -70,11 +76,15 @@ final class MetadataReceiver {
     }
     for (EncodedDelta delta : update.deltas()) {
       if (delta.version() > getVersion()) {
+        unacknowledgedBytes += delta.bytes().length;
         metadata.applyDelta(
             delta.version(), RecordCodec.of(MetadataDelta.class).decodeWithLevel(delta.bytes()));
       }
     }
     followedVersion = Math.max(followedVersion, update.toVersion());
+    if (isUpstream && unacknowledgedBytes >= MetadataFollower.ACKNOWLEDGEMENT_BYTES) {
+      sendFollow(peer, false);
+    }
   }
 
   void handleChunk(Peer upstream, SnapshotChunk chunk) {

@@ -108,6 +108,10 @@ public record ProducerState(
     return isMergeDue ? state.mergeDigests(acknowledgedSequence) : state;
   }
 
+  public ProducerState withoutDigests() {
+    return withDigestsOf(INITIAL);
+  }
+
   public ProducerState withDigestsOf(ProducerState other) {
     return withDigests(other.digests, other.recentDigests);
   }

@@ -362,6 +362,7 @@ public final class ClusterMetadata {
     List<Entry> included =
         sortedEntries.values().stream()
             .filter(entry -> scope.includes(entry.record().getKey()))
+            .map(entry -> new Entry(entry.version(), scope.restrictRecord(entry.record())))
             .toList();
     return scope == MetadataScope.NODE
         ? new MetadataSnapshot(

@@ -1,6 +1,7 @@
 package io.sealflow.protocol.metadata;
 
 import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.wire.Principal;
 
 /** The part of the metadata that a process follows. */
@@ -26,6 +27,27 @@ public enum MetadataScope {
   public boolean includes(RecordKey key) {
     return includes(key.kind())
         && !(this == SINK_READER && key.name().equals(LogGroup.Kind.SOURCE.name()));
+  }
+
+  /**
+   * Returns the part of an included {@code record} that this scope has. Only nodes need a
+   * producer's digests, which are most of its log's record.
+   */
+  public MetadataRecord restrictRecord(MetadataRecord record) {
+    if (this == NODE || !(record instanceof WrittenLogRecord written)) {
+      return record;
+    }
+    WrittenLog log = written.log();
+    return new WrittenLogRecord(
+        new WrittenLog(
+            log.id(),
+            log.version(),
+            log.epoch(),
+            log.status(),
+            log.writerId(),
+            log.segments(),
+            log.baseOffset(),
+            log.baseState().withoutDigests()));
   }
 
   private boolean includes(RecordKey.Kind kind) {

@@ -76,6 +76,11 @@ public final class SnapshotParts {
     return snapshot.version();
   }
 
+  /** Returns the size of the parts before the last one that has been encoded. */
+  public int getEncodedBytes() {
+    return positionsByOffset.lastKey();
+  }
+
   /** Returns the revision of all parts. */
   public int getFeatureLevel() {
     return featureLevel;
