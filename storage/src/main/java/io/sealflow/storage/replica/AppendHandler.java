@@ -119,6 +119,9 @@ final class AppendHandler {
   private long reportedAcknowledgementCount;
   private long reportedAcknowledgementNanos;
 
+  /** Consumes the loads of {@link #prefetchLogs}, so that the compiler keeps them. */
+  long prefetchSink;
+
   AppendHandler(
       NodeContext context,
       ClusterMetadata metadata,
@@ -320,6 +323,7 @@ final class AppendHandler {
 
   private void handleAppends(Peer peer, LogMessages.Appends message) {
     long nowNanos = context.loop().getMonotonicNanos();
+    prefetchLogs(message.appends());
     for (Append append : message.appends()) {
       if (!handleAppend(peer, append, nowNanos) && deferredBytes < MAX_DEFERRED_BYTES) {
         long byteCount =
@@ -329,6 +333,23 @@ final class AppendHandler {
         deferredBytes += byteCount;
       }
     }
+  }
+
+  /**
+   * An append finds the state of its log outside the processor cache, behind a chain of references.
+   * In these short loops, the misses of several logs overlap (journal/append-cost.md).
+   */
+  private void prefetchLogs(List<Append> appends) {
+    long sum = 0;
+    for (Append append : appends) {
+      WriterSession session = sessions.get(append.log());
+      SegmentTail tail = session == null ? null : session.replica.getTail();
+      sum += tail == null ? 0 : tail.prefetchState();
+    }
+    for (Append append : appends) {
+      sum += journal.getTag(append.log(), append.firstOffset() - 1, 0);
+    }
+    prefetchSink = sum;
   }
 
   /** Returns false if the append must wait for newer metadata. */

@@ -15,6 +15,7 @@ final class DeferredDigests {
   private static final int MAX_DEFERRED_EVENT_COUNT = 4096;
 
   private static final int MAX_BATCH_ENTRY_COUNT = 64;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final LogEntry EMPTY_MARK = new LogEntry.Mark(SealMap.EMPTY);
 
   /** The entries from {@link #appliedOffset} to the tail, without their rows. */
@@ -26,9 +27,17 @@ final class DeferredDigests {
   /** The events that have been added since the last batch. */
   private long eventCount;
 
+  /** Consumes the loads of {@link #prefetchHashes}, so that the compiler keeps them. */
+  int prefetchSink;
+
   DeferredDigests(long offset, ProducerState state) {
     appliedOffset = offset;
     appliedState = state;
+  }
+
+  /** Loads what {@link #addEntry} reads, and returns an arbitrary number. */
+  int prefetchEntries() {
+    return entries.isEmpty() || entries.getLast() == null ? 0 : 1;
   }
 
   /** Adds the entry at the tail, which has no rows. */
@@ -73,8 +82,30 @@ final class DeferredDigests {
     ProducerState state = appliedState;
     for (int from = 0; from < prefix.size(); from += MAX_BATCH_ENTRY_COUNT) {
       int to = Math.min(prefix.size(), from + MAX_BATCH_ENTRY_COUNT);
-      state = state.applyDigests(prefix.subList(from, to));
+      List<LogEntry> batch = prefix.subList(from, to);
+      prefetchHashes(batch);
+      state = state.applyDigests(batch);
     }
     return state;
+  }
+
+  /** The entries have left the processor cache, and only independent loads overlap their misses. */
+  private void prefetchHashes(List<LogEntry> batch) {
+    byte[][] hashArrays = new byte[batch.size()][];
+    int count = 0;
+    int sum = 0;
+    for (LogEntry entry : batch) {
+      if (entry instanceof LogEntry.Events events && events.digests() != null) {
+        hashArrays[count] = events.digests().hashes();
+        sum += hashArrays[count++].length + events.digests().requestStarts().length;
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      byte[] hashes = hashArrays[index];
+      for (int position = 0; position < hashes.length; position += CACHE_LINE_BYTES) {
+        sum += hashes[position];
+      }
+    }
+    prefetchSink = sum;
   }
 }

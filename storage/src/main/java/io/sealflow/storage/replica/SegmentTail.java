@@ -173,6 +173,14 @@ final class SegmentTail {
     digests.applyFullBatches(checkpointOffset);
   }
 
+  /** Loads what the next append reads, and returns an arbitrary number. */
+  long prefetchState() {
+    return tailState.marks().getMaxTime()
+        + tailState.eventTimes().maxTime()
+        + digests.prefetchEntries()
+        + (firstUncommitted == null || firstUncommitted.next == null ? 0 : 1);
+  }
+
   long getOffset() {
     return tailOffset;
   }
