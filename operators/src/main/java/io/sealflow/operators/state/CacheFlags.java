@@ -41,6 +41,9 @@ final class CacheFlags {
   /** Whether a {@link TableSnapshot} has started, and no slot has been accessed since. */
   boolean matchesSnapshot;
 
+  /** Consumes the loads that only fetch flags into the cache, so that the compiler keeps them. */
+  int prefetchSink;
+
   private byte[] flags = {};
 
   /**
@@ -146,6 +149,11 @@ final class CacheFlags {
       selected[resetCount] = slot;
       resetCount += slot >>> 6 < bits.length ? (int) Bitmaps.getBit(bits, slot) : 0;
     }
+    int sum = 0;
+    for (int index = 0; index < resetCount; index++) {
+      sum += flags[selected[index]];
+    }
+    prefetchSink = sum;
     for (int index = 0; index < resetCount; index++) {
       int oldFlags = flags[selected[index]];
       // The sign extension of ADDED selects IDLE_MASK.
