@@ -44,6 +44,7 @@ produced: the tests observe fsync calls through the flight recorder's `jdk.FileF
 | `commitTransaction` fails if any send of the transaction has, also one that failed in the client | `KafkaProducer` |
 | The blocks of a deleted file are freed at its last close, so `FileDisk` moves that work to another thread. Until then the free space is underestimated, which only delays writers | `unlink(2)` |
 | `MADV_POPULATE_WRITE` is 23, maps pages without writing to them, and reports its errors, after which `HeapPrefaulter` ends | `madvise(2)`, `asm-generic/mman-common.h` |
+| `DiagnosticCommandImpl` runs `GC.heap_info` without an MBean server. It is not public, so `NodeJvmTest` calls it | `jdk.management` |
 | A `read_committed` consumer's end offset is the last stable offset, so the exporter asks the admin client | `KafkaConsumer.endOffsets` |
 
 ## Differences that were left
