@@ -56,8 +56,7 @@ public final class LeaderTerm implements LeaderContext, MetadataStore {
     batcher = new TransactionBatcher(this, this.loop);
     loads = new NodeLoads(loop);
     clock = new ClusterClock(loop, metadata);
-    outages = new NodeOutages(loop);
-    outages.updateNodes(metadata.getNodes());
+    outages = new NodeOutages(loop, metadata.getNodes());
     addMetadataListener(change -> outages.updateNodes(change.getUpdated(NodeRecord.class)));
   }
 

@@ -61,9 +61,14 @@ public final class NodeOutages {
   /** By node id, the latest start that has announced its stop. */
   private final Map<Integer, Long> stoppedIncarnations = new HashMap<>();
 
-  NodeOutages(EventLoop loop) {
+  /** The nodes that were registered when this term began. */
+  private final Set<Integer> initialNodes;
+
+  NodeOutages(EventLoop loop, List<NodeRecord> nodes) {
     this.loop = loop;
     termStartNanos = loop.getMonotonicNanos();
+    updateNodes(nodes);
+    initialNodes = Set.copyOf(incarnations.keySet());
   }
 
   void updateNodes(List<NodeRecord> nodes) {
@@ -135,6 +140,13 @@ public final class NodeOutages {
   public boolean hasReturnedWithin(int nodeId, Duration duration) {
     return (restartNanos.containsKey(nodeId) || returnedNodes.contains(nodeId))
         && !isUpFor(nodeId, duration);
+  }
+
+  /** Returns whether the node has registered for the first time within {@code duration}. */
+  public boolean hasJoinedWithin(int nodeId, Duration duration) {
+    return !initialNodes.contains(nodeId)
+        && !isUpFor(nodeId, duration)
+        && !hasReturnedWithin(nodeId, duration);
   }
 
   /** Returns whether the node has just restarted, or has not reported to this leader yet. */

@@ -35,8 +35,11 @@ final class LogBalancer {
   /** Below this share of its zone's mean traffic, a node delays readers only with its backlog. */
   private static final double MIN_DELAYING_TRAFFIC_SHARE = 0.25;
 
-  /** A node that has just joined has connected to its peers after this long. */
-  private static final Duration MIN_TARGET_UPTIME = Duration.ofSeconds(4);
+  /** A node whose load is not high keeps its logs below this share of its zone's mean traffic. */
+  private static final double MIN_TRAFFIC_SHARE = 0.5;
+
+  /** A node that has lost a log is left alone for a while, so a round waits for this budget. */
+  private static final int MIN_ROUND_MOVE_COUNT = 4;
 
   /** Part of a load does not depend on the traffic, so more must move than its share suggests. */
   private static final double TRAFFIC_FACTOR = 1.25;
@@ -79,23 +82,24 @@ final class LogBalancer {
   /** By zone, until when its counts are not evened out. */
   private final Map<String, Long> countHoldOffNanos = new HashMap<>();
 
+  private final Map<String, MoveBudget> budgetsByZone = new HashMap<>();
+
   LogBalancer(
       LeaderContext context,
       ReplicaSelector selector,
       Map<LogId, LogController> controllers,
       SegmentMover mover) {
-    redistributor = new LogRedistributor(context, this::planMove, mover);
+    redistributor = new LogRedistributor(context, selector, this::planMove, mover);
     this.context = context;
     this.selector = selector;
     this.controllers = controllers;
   }
 
-  /** Plans the moves off all busy nodes, and none while a roll is pending. */
+  /** Plans the moves off all busy nodes. Counts are evened out only while no roll is pending. */
   void runRound() {
-    if (controllers.values().stream()
-        .anyMatch(controller -> controller.getMonitor().isRollPending())) {
-      return;
-    }
+    boolean isRollPending =
+        controllers.values().stream()
+            .anyMatch(controller -> controller.getMonitor().isRollPending());
     Map<String, List<NodeRecord>> zones =
         selector.getAvailableNodes().stream()
             .collect(
@@ -104,13 +108,18 @@ final class LogBalancer {
     long nowNanos = context.getLoop().getMonotonicNanos();
     zones.forEach(
         (zone, nodes) -> {
-          if (redistributeLogs(nodes)) {
+          MoveBudget budget = getBudget(nodes.getFirst());
+          budget.beginRound(nodes.size());
+          if (redistributor.awaitsStartingNodes(nodes)
+              || redistributeLogs(nodes)
+              || !budget.hasMoves(MIN_ROUND_MOVE_COUNT)) {
             return;
           }
           if (balanceLoads(nodes)) {
             countHoldOffNanos.put(zone, nowNanos + COUNT_HOLD_OFF.toNanos());
-          } else if (nowNanos >= countHoldOffNanos.getOrDefault(zone, Long.MIN_VALUE)
-              || nodes.stream().anyMatch(this::hasReturnedRecently)) {
+          } else if (!isRollPending
+              && (nowNanos >= countHoldOffNanos.getOrDefault(zone, Long.MIN_VALUE)
+                  || nodes.stream().anyMatch(this::hasReturnedRecently))) {
             balanceCounts(nodes);
           }
         });
@@ -122,10 +131,7 @@ final class LogBalancer {
         redistributor.redistributeLogs(
             nodes,
             this::isSettled,
-            node ->
-                context.getOutages().isUpFor(node.spec().id(), MIN_TARGET_UPTIME)
-                    && nowNanos
-                        >= targetHoldOffNanos.getOrDefault(node.spec().id(), Long.MIN_VALUE));
+            node -> nowNanos >= targetHoldOffNanos.getOrDefault(node.spec().id(), Long.MIN_VALUE));
     if (hasMoved) {
       nodes.forEach(
           node ->
@@ -138,11 +144,19 @@ final class LogBalancer {
     List<Projection> nodes =
         zoneNodes.stream()
             .filter(node -> isSettled(node) && !hasReturnedRecently(node))
-            .filter(node -> context.getOutages().isUpFor(node.spec().id(), MIN_TARGET_UPTIME))
+            .filter(
+                node -> context.getOutages().isUpFor(node.spec().id(), LogRedistributor.MIN_UPTIME))
             .map(Projection::new)
             .sorted(Comparator.comparingDouble(node -> node.measuredLoad))
             .toList();
-    boolean isZoneBusy = nodes.isEmpty() || isZoneBusy(nodes);
+    if (nodes.isEmpty()) {
+      return false;
+    }
+    double referenceLoad = getReferenceLoad(nodes);
+    // If most nodes are busy and few have much room, the cause is a backlog or cold code.
+    boolean isZoneBusy =
+        nodes.get((nodes.size() - 1) / 2).measuredLoad > NodeLoads.HIGH_LOAD
+            && referenceLoad > NodeLoads.LOW_LOAD;
     double meanBytes = nodes.stream().mapToDouble(node -> node.byteCount).average().orElse(0);
     List<Projection> targets = new ArrayList<>(nodes);
     boolean hasMoved = false;
@@ -151,7 +165,7 @@ final class LogBalancer {
       if (isZoneBusy
           || source.load != source.measuredLoad
           || source.load <= MIN_SOURCE_LOAD
-          || source.load - nodes.getFirst().measuredLoad <= NodeLoads.MIN_LOAD_DIFFERENCE
+          || source.load - referenceLoad <= NodeLoads.MIN_LOAD_DIFFERENCE
           || !context.getOutages().isUpFor(nodeId, ReplicaSelector.LOAD_WINDOW)) {
         unequalRoundCounts.remove(nodeId);
         continue;
@@ -162,17 +176,25 @@ final class LogBalancer {
         hasMoved |=
             source.byteCount >= MIN_DELAYING_TRAFFIC_SHARE * meanBytes
                 && moveTraffic(source, targets, MAX_URGENTLY_MOVED_SHARE);
-      } else if (roundCount >= MIN_UNEQUAL_ROUND_COUNT) {
+      } else if (roundCount >= MIN_UNEQUAL_ROUND_COUNT
+          && source.byteCount >= getMinTrafficShare(source) * meanBytes) {
         hasMoved |= moveTraffic(source, targets, MAX_MOVED_SHARE);
       }
     }
     return hasMoved;
   }
 
-  /** If most nodes are busy and none has much room, the cause is a backlog or cold code. */
-  private static boolean isZoneBusy(List<Projection> nodesByLoad) {
-    return nodesByLoad.get((nodesByLoad.size() - 1) / 2).measuredLoad > NodeLoads.HIGH_LOAD
-        && nodesByLoad.getFirst().measuredLoad > NodeLoads.LOW_LOAD;
+  /**
+   * Returns the lowest load of a small zone, and nearly the median of a large one, in which almost
+   * every node is well above the lowest.
+   */
+  private static double getReferenceLoad(List<Projection> nodesByLoad) {
+    return nodesByLoad.get(Math.max(0, nodesByLoad.size() - 3) / 2).measuredLoad;
+  }
+
+  /** Returns the share of the mean traffic below which the node's logs do not explain its load. */
+  private static double getMinTrafficShare(Projection node) {
+    return node.measuredLoad > NodeLoads.HIGH_LOAD ? MIN_DELAYING_TRAFFIC_SHARE : MIN_TRAFFIC_SHARE;
   }
 
   /**
@@ -202,7 +224,7 @@ final class LogBalancer {
       if ((movedBytes == 0 || movedBytes + bytes <= maxShare * source.byteCount)
           && bytes >= minLogBytes
           && targetLoad <= sourceLoad
-          && planMove(traffic.log(), source.node, target.node)) {
+          && planRationedMove(traffic.log(), source.node, target.node)) {
         movedBytes += bytes;
         source.load = sourceLoad;
         target.load = targetLoad;
@@ -229,11 +251,11 @@ final class LogBalancer {
     // The log would leave its backlog behind. The redistributor moves both once the target is
     // ready.
     if (context.getLoads().hasDelayedReaders(source.spec().id(), ReplicaSelector.LOAD_WINDOW)
-        && !context.getOutages().isUpFor(target.spec().id(), MIN_TARGET_UPTIME)) {
+        && !context.getOutages().isUpFor(target.spec().id(), LogRedistributor.MIN_UPTIME)) {
       return;
     }
     for (LogId log : controllers.keySet()) {
-      if (planMove(log, source, target)) {
+      if (planRationedMove(log, source, target)) {
         return;
       }
     }
@@ -246,6 +268,19 @@ final class LogBalancer {
         && controller
             .getMonitor()
             .planMove(new OpenSegmentMonitor.Move(source.spec().id(), target.spec().id()));
+  }
+
+  private boolean planRationedMove(LogId log, NodeRecord source, NodeRecord target) {
+    MoveBudget budget = getBudget(source);
+    boolean isPlanned = budget.hasMoves(1) && planMove(log, source, target);
+    if (isPlanned) {
+      budget.recordMove();
+    }
+    return isPlanned;
+  }
+
+  private MoveBudget getBudget(NodeRecord node) {
+    return budgetsByZone.computeIfAbsent(node.spec().zone(), _ -> new MoveBudget());
   }
 
   /** Returns whether the node's load may still be that of a backlog. */

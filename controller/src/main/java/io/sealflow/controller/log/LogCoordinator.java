@@ -4,6 +4,7 @@ import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.leader.ProducerAdmission;
+import io.sealflow.controller.leader.RewriteBudget;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.AcceptLoss;
@@ -29,6 +30,7 @@ import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,17 +43,25 @@ public final class LogCoordinator implements LogCloser {
   private static final Duration MAINTENANCE_PERIOD = Duration.ofSeconds(1);
   private static final Duration OPTIONAL_ROLL_INTERVAL = Duration.ofMillis(250);
 
+  /** The same for writers that hear at most one replica, although the leader hears all three. */
+  private static final Duration DOUBTFUL_ROLL_INTERVAL = Duration.ofMillis(100);
+
+  /** For all nodes together: the records of about 15 busy logs in a cluster of 1,000. */
+  private static final long SEGMENT_MOVE_BYTES_PER_PERIOD = 256 << 20;
+
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final ProducerAdmission admission;
   private final ReplicaSelector selector;
   private final RecordSendLimiter sendLimiter;
   private final SegmentMover mover;
+  private final RewriteBudget moverBudget = new RewriteBudget(SEGMENT_MOVE_BYTES_PER_PERIOD);
   private final LogBalancer balancer;
   private final JoinLimiter joinLimiter;
   private final Map<LogId, LogController> controllers = new LinkedHashMap<>();
 
-  private long nextOptionalRollNanos = Long.MIN_VALUE;
+  /** By the least interval between the rolls of a kind, when the next one may be advised. */
+  private final Map<Duration, Long> nextRollNanos = new HashMap<>();
 
   /** Starts the coordinator for one term; {@code LogCoordinator::new} is a factory of it. */
   public LogCoordinator(LeaderContext context, ProducerAdmission admission) {
@@ -188,18 +198,29 @@ public final class LogCoordinator implements LogCloser {
   private void handleRollCheck(
       LogRequests.CheckRoll request, IncomingCall<LogRequests.RollAdvice> call) {
     long nowNanos = context.getLoop().getMonotonicNanos();
-    boolean isOptional =
-        request.suspectedNodes().size() == 1
-            && metadata.isLive(request.suspectedNodes().getFirst());
-    boolean isDeferred = isOptional && nowNanos < nextOptionalRollNanos;
+    Duration interval = getRollInterval(request.suspectedNodes());
+    boolean isDeferred = nowNanos < nextRollNanos.getOrDefault(interval, Long.MIN_VALUE);
     LogRequests.RollAdvice advice =
         getWritableLog(request.session().log(), call)
             .getMonitor()
             .getRollAdvice(request.session(), isDeferred ? List.of() : request.suspectedNodes());
-    if (advice.advised() && isOptional && !isDeferred) {
-      nextOptionalRollNanos = nowNanos + OPTIONAL_ROLL_INTERVAL.toNanos();
+    if (advice.advised() && !isDeferred) {
+      nextRollNanos.put(interval, nowNanos + interval.toNanos());
     }
     call.reply(advice);
+  }
+
+  /** A process that has stalled suspects the replicas of all its logs, until they answer again. */
+  private Duration getRollInterval(List<Integer> suspectedNodes) {
+    if (suspectedNodes.isEmpty() || !suspectedNodes.stream().allMatch(metadata::isLive)) {
+      return Duration.ZERO;
+    }
+    if (suspectedNodes.size() == 1) {
+      return OPTIONAL_ROLL_INTERVAL;
+    }
+    return suspectedNodes.stream().anyMatch(context.getOutages()::isSilent)
+        ? Duration.ZERO
+        : DOUBTFUL_ROLL_INTERVAL;
   }
 
   private void handleJoin(LogRequests.JoinSource request, IncomingCall<LogDescription> call) {
@@ -357,8 +378,11 @@ public final class LogCoordinator implements LogCloser {
 
   private void runMaintenance() {
     selector.refreshNodes();
+    moverBudget.beginPeriod(metadata.getNodes().size());
     for (WrittenLog changed : mover.runRound(metadata.getWrittenLogs())) {
-      getController(changed.id()).commitRecord(changed);
+      if (moverBudget.tryAcquire(changed)) {
+        getController(changed.id()).commitRecord(changed);
+      }
     }
     balancer.runRound();
   }

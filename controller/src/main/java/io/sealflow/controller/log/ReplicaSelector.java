@@ -163,10 +163,13 @@ final class ReplicaSelector {
   /** Returns whether {@code target} may take the replica of {@code log} from {@code source}. */
   boolean canMove(LogId log, NodeRecord source, NodeRecord target) {
     return canJoin(
-        assignments.getOrDefault(log, List.of()).stream()
-            .filter(nodeId -> nodeId != source.spec().id())
-            .toList(),
+        getAssignedNodes(log).stream().filter(nodeId -> nodeId != source.spec().id()).toList(),
         target);
+  }
+
+  /** Returns the nodes of the log's open segment, including one that is being committed. */
+  List<Integer> getAssignedNodes(LogId log) {
+    return assignments.getOrDefault(log, List.of());
   }
 
   boolean canJoin(Collection<Integer> peers, NodeRecord node) {

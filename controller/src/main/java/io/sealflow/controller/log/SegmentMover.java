@@ -126,11 +126,13 @@ final class SegmentMover {
       int targetId = planned.move.toNodeId();
       List<Integer> peers =
           replicas.stream().map(Replica::nodeId).filter(id -> id != sourceId).toList();
-      if (last.indexOfNode(targetId) >= 0
+      NodeRecord target = requireNonNull(context.getMetadata().getNode(targetId));
+      // The writer may have left a target that was slow to connect, and the backlog still moves.
+      if (last.indexOfNode(sourceId) < 0
           && segment.indexOfNode(sourceId) >= 0
-          && !leavingNodes.contains(targetId)
-          && selector.canJoin(peers, requireNonNull(context.getMetadata().getNode(targetId)))) {
-        replicas.addFirst(last.replicas().get(last.indexOfNode(targetId)));
+          && target.isEligibleFor(NodeRole.INGEST)
+          && selector.canJoin(peers, target)) {
+        replicas.addFirst(new Replica(targetId, target.incarnation()));
       }
     }
     return replicas;

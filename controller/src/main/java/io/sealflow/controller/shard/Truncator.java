@@ -3,6 +3,7 @@ package io.sealflow.controller.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.sealflow.controller.leader.LeaderContext;
+import io.sealflow.controller.leader.RewriteBudget;
 import io.sealflow.controller.seal.SealProgress;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ShardStatus;
@@ -43,6 +44,9 @@ public final class Truncator {
   /** A round pauses the seal steps, so one that compares more offsets makes later ones wait. */
   private static final long OFFSETS_PER_PERIOD = 128 << 10;
 
+  /** For all nodes together. A truncation can pass the rolls of all logs at once. */
+  private static final long TRIM_BYTES_PER_PERIOD = 64 << 20;
+
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final LogLocator locator;
@@ -52,7 +56,9 @@ public final class Truncator {
   private final LegacyRecordEnds legacyEnds;
   private final Supplier<TruncationHold> hold;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
+  private final RewriteBudget trimBudget = new RewriteBudget(TRIM_BYTES_PER_PERIOD);
   private long excessOffsetCount;
+  private boolean hasDeferredTrims;
   private boolean isCommitting;
 
   public Truncator(
@@ -82,6 +88,10 @@ public final class Truncator {
 
   private void onTick() {
     excessOffsetCount = Math.max(0, excessOffsetCount - OFFSETS_PER_PERIOD);
+    trimBudget.beginPeriod(metadata.getNodes().size());
+    if (hasDeferredTrims) {
+      trimSegments();
+    }
     runRound();
   }
 
@@ -284,6 +294,7 @@ public final class Truncator {
   }
 
   private void trimSegments() {
+    hasDeferredTrims = false;
     for (WrittenLog log : metadata.getWrittenLogs()) {
       long offset = metadata.getTruncationOffset(log.id());
       List<WrittenLog.Segment> segments = log.segments();
@@ -291,7 +302,9 @@ public final class Truncator {
       while (first < segments.size() - 1 && segments.get(first).endOffset() <= offset) {
         first++;
       }
-      if (first > 0) {
+      if (first > 0 && !trimBudget.tryAcquire(log)) {
+        hasDeferredTrims = true;
+      } else if (first > 0) {
         WrittenLog trimmed =
             new WrittenLog(
                 log.id(),

@@ -10,6 +10,7 @@ import io.sealflow.protocol.log.WrittenLog.Segment;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -24,7 +25,12 @@ class LogPlacementTest {
 
   @BeforeEach
   void startProducers() {
-    for (int index = 0; index < 12; index++) {
+    startProducers(cluster, 12);
+    assertThat(IntStream.range(0, 9).map(this::countOpenSegments)).containsOnly(4);
+  }
+
+  private static void startProducers(LogCluster cluster, int producerCount) {
+    for (int index = 0; index < producerCount; index++) {
       SimulatedClient process = cluster.simulation.addClient();
       Producer producer =
           cluster.openProducer(process, ProducerOptions.of(LogCluster.SOURCE, "producer-" + index));
@@ -35,7 +41,6 @@ class LogPlacementTest {
               Duration.ofMillis(500), () -> producer.seal(sealedTime.addAndGet(100)));
     }
     cluster.runFor(2000);
-    assertThat(IntStream.range(0, 9).map(this::countOpenSegments)).containsOnly(4);
   }
 
   @Test
@@ -158,6 +163,49 @@ class LogPlacementTest {
     cluster.runFor(12_000);
 
     assertThat(slowNodeIds).allMatch(nodeId -> countOpenSegments(nodeId) <= 2);
+  }
+
+  @Test
+  void dividesTheBacklogOnceAmongNodesThatStartInTurn() {
+    LogCluster small = new LogCluster(7, 3);
+    startProducers(small, 12);
+    small.isDelayingReaders = nodeId -> nodeId < 3;
+    small.runFor(40_000);
+
+    for (int index = 0; index < 9; index++) {
+      small.addIngestNode();
+      small.runFor(400);
+    }
+    small.runFor(10_000);
+
+    List<Segment> firstSegments =
+        small.getMetadata().getWrittenLogs().stream().map(log -> log.findSegment(0)).toList();
+    assertThat(IntStream.range(3, 12))
+        .extracting(
+            nodeId ->
+                firstSegments.stream().filter(segment -> segment.indexOfNode(nodeId) >= 0).count())
+        .containsOnly(3L);
+  }
+
+  @Test
+  void aWideZoneRelievesOnlyItsBusiestNodesAndRationsTheMoves() {
+    int nodeCount = 3 * 32;
+    int busyNodeCount = 3 * 12;
+    int logsPerNode = 8;
+    LogCluster wide = new LogCluster(7, nodeCount);
+    startProducers(wide, logsPerNode * nodeCount / 3);
+    // The loads do not depend on the logs, like those of relays and of slow machines.
+    wide.busyShare = nodeId -> nodeId < busyNodeCount ? 0.95 : nodeId % 4 == 0 ? 0.3 : 0.6;
+
+    wide.simulation.runFor(Duration.ofSeconds(30));
+
+    int[] lostCounts = new int[nodeCount];
+    Arrays.fill(lostCounts, logsPerNode);
+    wide.getMetadata().getWrittenLogs().stream()
+        .flatMap(log -> log.getOpenSegment().getNodeIds().stream())
+        .forEach(nodeId -> lostCounts[nodeId]--);
+    assertThat(Arrays.stream(lostCounts, busyNodeCount, nodeCount)).allMatch(count -> count <= 0);
+    assertThat(Arrays.stream(lostCounts, 0, busyNodeCount).sum()).isBetween(3 * 16, 3 * 48);
   }
 
   @Test

@@ -83,6 +83,23 @@ class ProducerStormTest {
   }
 
   @Test
+  void rollsFewLogsOfAProcessThatHasStalled() {
+    List<Producer> producers = openProducers();
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((_, _, message) -> !(message instanceof LogMessages.Acknowledgements));
+    cluster.runFor(1500);
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+
+    sealAndAwait(producers, 100);
+
+    assertThat(cluster.getMetadata().getWrittenLogs())
+        .filteredOn(log -> log.version() > 1)
+        .hasSizeLessThan(PRODUCER_COUNT / 10);
+  }
+
+  @Test
   void closesTheLogsOfManyEndedSessionsWithoutThatDelay() {
     List<Producer> producers = openProducers();
     // One producer stays on each connection.
