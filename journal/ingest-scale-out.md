@@ -111,3 +111,15 @@ Not tried: running the plan's feeds on generated rows before a new node takes lo
 
 Two of four against none of three does not prove the cause, and the commits were not separated. The suspect is `43bcf0d9`, which lets a returning zone's slices run on the event loops of the healthy zones.
 The faults that they fixed are open again. Measure this case before restoring either.
+
+## Dividing once, and evaluating once
+
+On ten shared cores, the case's lateness grew from 22 to 85 s although each zone evaluated about 900,000 rows/s for an input of 600,000. Each node's evaluated rows and threads showed three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The division ran when the first added node was ready, and writers' rolls gave the others logs without their backlog | Two zones kept 49 of 97 logs on the old node, and two nodes evaluated nothing for 25 s | It waits up to 8 s for the zone's other added nodes, counts each log for its present node, and also moves the backlog of logs that have rolled by themselves |
+| The feed without rows read ahead in spans that crossed many steps, so the SEAL stage needed slices of combined rows | Evaluation moved to the event loops, and output fell to 0 to 200,000 events/s | While a SEAL stage reads a source, the backlog spans of other streams end at its major steps. `SharedBacklogTest`: 1.53 evaluations of a row before, under 1.05 after |
+| Servers whose background threads were saturated accepted other zones' readers | Their sent bytes doubled while one zone's nodes became idle | Such a server refuses. This is the first of the reverted changes; the second, which ran slices on the loop without waiting, is not needed |
+
+Not built: under general overload, all zones could read each log from one replica, which would triple the capacity for costly feeds. It would also triple a server's readers, which is the limit of a wide cluster, and end the zones' independence.

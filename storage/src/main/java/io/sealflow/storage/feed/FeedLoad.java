@@ -7,6 +7,8 @@ import io.sealflow.protocol.feed.FeedView;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Tells whether a server keeps up with its readers. The event loop does not show that: a backlog is
@@ -15,6 +17,9 @@ import java.util.Map;
 final class FeedLoad {
   /** Above this busy share of the event loop, further streams would delay the present ones. */
   private static final double MAX_BUSY_SHARE = 0.85;
+
+  /** The same for the mean number of background threads that evaluate, of two. */
+  private static final double MAX_BUSY_THREAD_COUNT = 1.25;
 
   /** Three ticks. A reader probes twice, so its second probe gets a recent share. */
   private static final long MIN_MEASUREMENT_NANOS = Duration.ofMillis(120).toNanos();
@@ -29,6 +34,9 @@ final class FeedLoad {
   /** By reader, until when it reads this server's logs of a source from other replicas. */
   private final Map<Peer, Long> avoidanceEndNanos = new HashMap<>();
 
+  /** The duration of the background tasks that have ended since the last measurement. */
+  private final AtomicLong backgroundNanos = new AtomicLong();
+
   private long measurementNanos;
   private boolean isSaturated;
 
@@ -40,6 +48,17 @@ final class FeedLoad {
     measurementNanos = loop.getMonotonicNanos();
   }
 
+  /** Returns an executor whose tasks run on {@code executor} and count toward the load. */
+  Executor measureTasks(Executor executor) {
+    return task ->
+        executor.execute(
+            () -> {
+              long startNanos = loop.getMonotonicNanos();
+              task.run();
+              backgroundNanos.addAndGet(loop.getMonotonicNanos() - startNanos);
+            });
+  }
+
   void recordAvoidance(Peer reader, long durationMillis) {
     long durationNanos = Math.min(durationMillis, MAX_AVOIDANCE_MILLIS) * 1_000_000;
     avoidanceEndNanos.merge(reader, loop.getMonotonicNanos() + durationNanos, Math::max);
@@ -48,8 +67,13 @@ final class FeedLoad {
   boolean acceptsStreams() {
     long nowNanos = loop.getMonotonicNanos();
     if (nowNanos - measurementNanos >= MIN_MEASUREMENT_NANOS) {
+      double busyThreadCount =
+          (double) backgroundNanos.getAndSet(0) / (double) (nowNanos - measurementNanos);
       measurementNanos = nowNanos;
-      isSaturated = meter.pollBusyShare() > MAX_BUSY_SHARE || isDelayingReaders();
+      isSaturated =
+          meter.pollBusyShare() > MAX_BUSY_SHARE
+              || busyThreadCount > MAX_BUSY_THREAD_COUNT
+              || isDelayingReaders();
     }
     return !isSaturated;
   }

@@ -7,6 +7,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages.GetLogEnds;
+import io.sealflow.protocol.feed.FeedMessages.OpenStream;
 import io.sealflow.protocol.feed.FeedMessages.Poll;
 import io.sealflow.protocol.feed.FeedMessages.Probe;
 import io.sealflow.protocol.feed.FeedView;
@@ -20,10 +21,13 @@ import io.sealflow.protocol.metadata.Timeline;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,8 @@ public final class FeedServer {
 
   private final EventLoop loop;
   private final CommittedLogs logs;
+  private final ClusterMetadata metadata;
+  private final Map<LogGroup, StepBoundaries> stepBoundaries = new HashMap<>();
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Supplier<TimelineId> timelineSupplier;
   private final int peersPerTick;
@@ -96,6 +102,9 @@ public final class FeedServer {
   private boolean isCommitCheckScheduled;
   private boolean hasPromptOutput;
 
+  /** The readers of a log that has moved arrive within a few ticks, and share their passes. */
+  private boolean hasAwaitedOpening;
+
   /**
    * Starts serving.
    *
@@ -111,14 +120,20 @@ public final class FeedServer {
       int peersPerTick,
       Executor backgroundExecutor) {
     this.logs = logs;
+    this.metadata = metadata;
     this.peersPerTick = peersPerTick;
     timelineSupplier = () -> Timeline.getLatestId(metadata);
     this.pipelineSupplier = pipelineSupplier;
     loop = context.loop();
     SpanCache cache = new SpanCache(context.disk());
-    sender = new ChunkSender(logs, cache, backgroundExecutor, () -> loop.execute(this::resumePass));
-    scheduler = new ReadScheduler(logs, cache, sender);
     load = new FeedLoad(loop, sessions);
+    sender =
+        new ChunkSender(
+            logs,
+            cache,
+            load.measureTasks(backgroundExecutor),
+            () -> loop.execute(this::resumePass));
+    scheduler = new ReadScheduler(logs, cache, sender);
     probes = new ProbeResponder(logs, load);
     releases = new ReleaseTrigger(metadata, logs);
     metadata.addListener(this::onMetadataChange);
@@ -159,6 +174,9 @@ public final class FeedServer {
                 new ReaderSession(
                     reader, timelineSupplier, logs, peersPerTick, bytes -> sentBytes += bytes));
     hasStreamChanges |= session.onPoll(poll, pipelineSupplier.get(), loop.getMonotonicNanos());
+    for (OpenStream open : poll.opens()) {
+      hasAwaitedOpening |= intervals.deferredTicks() > 1 && releases.isAwaited(open.start());
+    }
     session.announcePeriod(intervals.getPeriodMillis());
     if (reader.equals(probingReader) && poll.opens().isEmpty()) {
       session.answerIfIdle(intervals.getPeriodMillis());
@@ -178,6 +196,7 @@ public final class FeedServer {
   }
 
   private void onMetadataChange(MetadataChange change) {
+    stepBoundaries.values().forEach(StepBoundaries::removeTrimmedSteps);
     if (releases.recordChange(change) && releases.tryAcquirePass(tick, intervals, true)) {
       requestReleasePass();
     }
@@ -220,7 +239,8 @@ public final class FeedServer {
   private void onTick() {
     probes.checkWatches(loop.getMonotonicNanos());
     tick++;
-    if (releases.tryAcquirePass(tick, intervals, false)) {
+    if (hasAwaitedOpening || releases.tryAcquirePass(tick, intervals, false)) {
+      hasAwaitedOpening = false;
       requestPass(PassKind.EARLY);
     } else if (tick - periodTick >= intervals.deferredTicks()) {
       requestPass(PassKind.PERIODIC);
@@ -254,11 +274,30 @@ public final class FeedServer {
   private void updateStreams() {
     List<ServedStream> streams = new ArrayList<>();
     sessions.values().forEach(session -> streams.addAll(session.getStreams()));
+    alignWithSealedStreams(streams);
     scheduler.setStreams(streams);
     releases.setStreams(streams);
     hasCopiedStream =
         streams.stream().anyMatch(stream -> !(stream.getView() instanceof FeedView.Rows));
     hasStreamChanges = false;
+  }
+
+  /** Makes other streams of rows read the spans that those of SEAL stages can take whole. */
+  private void alignWithSealedStreams(List<ServedStream> streams) {
+    Set<LogGroup> sealedGroups = new HashSet<>();
+    for (ServedStream stream : streams) {
+      LogGroup group = stream.getPositions().group();
+      if (stream.isDeferred() && group.kind() == LogGroup.Kind.SOURCE) {
+        sealedGroups.add(group);
+        stepBoundaries.computeIfAbsent(group, _ -> new StepBoundaries(metadata, group));
+      }
+    }
+    stepBoundaries.keySet().retainAll(sealedGroups);
+    for (ServedStream stream : streams) {
+      if (!stream.isDeferred() && stream.getView() instanceof FeedView.Rows) {
+        stream.getCursor().setStepBoundaries(stepBoundaries.get(stream.getPositions().group()));
+      }
+    }
   }
 
   private void updateIntervals() {

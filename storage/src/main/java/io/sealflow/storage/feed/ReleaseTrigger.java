@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,18 @@ final class ReleaseTrigger {
       }
     }
     servedLogs = states;
+  }
+
+  /**
+   * Returns whether the last releasing step needs entries from {@code start} on. The pass of that
+   * step has missed a stream that opens there, as after a roll.
+   */
+  boolean isAwaited(Positions start) {
+    SourceClosure release =
+        start.group().kind() == LogGroup.Kind.SOURCE ? releases.get(start.group().index()) : null;
+    return release != null
+        && IntStream.range(0, start.offsets().length)
+            .anyMatch(slot -> start.offsets()[slot] < release.getOffset(start.logIndexes()[slot]));
   }
 
   /** Records that a pass covers the entries that are committed now. */

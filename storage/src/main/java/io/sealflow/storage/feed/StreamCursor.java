@@ -23,6 +23,7 @@ final class StreamCursor {
   /** The end offsets, lowered to what {@link #appliedDemand} allows. */
   private final long[] limits;
 
+  private @Nullable StepBoundaries stepBoundaries;
   private @Nullable Demand appliedDemand;
   private boolean lacksRequestedEntries;
   private boolean hasMissingEntry;
@@ -96,11 +97,23 @@ final class StreamCursor {
     return span.slice(indexByLog(offsets), indexByLog(limits));
   }
 
+  /** Makes each range of a backlog end with a step as well, unless {@code boundaries} is null. */
+  void setStepBoundaries(@Nullable StepBoundaries boundaries) {
+    stepBoundaries = boundaries;
+  }
+
   /**
    * Returns by slot the end of the first range that has an entry at or after {@code startOffsets}
    * within the limits. Without such a range it returns the limits.
    */
   long[] findRangeEnd(long[] startOffsets) {
+    long[] rangeEnd = findRequestedRangeEnd(startOffsets);
+    return stepBoundaries != null && stream.isLagging()
+        ? stepBoundaries.limitToFirstStep(logIndexes, startOffsets, rangeEnd)
+        : rangeEnd;
+  }
+
+  private long[] findRequestedRangeEnd(long[] startOffsets) {
     for (long[] rangeEnd : stream.getDemand().rangeEnds()) {
       for (int slot = 0; slot < offsets.length; slot++) {
         if (startOffsets[slot] < Math.min(rangeEnd[slot], limits[slot])) {

@@ -54,6 +54,7 @@ final class WideCluster {
   private final TrafficMeter meter = new TrafficMeter();
   private final List<NodeSpec> specs = new ArrayList<>();
   private final SimulatedClient consumerProcess;
+  private final AdminClient admin;
   private final List<Producer> producers = new ArrayList<>();
   private final Map<Tuple, Long> expectedCounts = new HashMap<>();
   private final Map<Tuple, Long> deliveredCounts = new HashMap<>();
@@ -74,7 +75,7 @@ final class WideCluster {
     startNodes(compiled);
     consumerProcess = addClient();
     simulation.getNetwork().setFilter(meter);
-    AdminClient admin = connect(addClient()).getAdminClient();
+    admin = connect(addClient()).getAdminClient();
     simulation.runUntilDone(admin.waitUntilReady(TIMEOUT), TIMEOUT);
     simulation.runUntilDone(admin.deploy(bundle, compiled.getTopology()), TIMEOUT);
     SinkConsumer consumer =
@@ -96,6 +97,10 @@ final class WideCluster {
     return simulation.getNodes().stream()
         .filter(node -> node.getSpec().roles().contains(role))
         .toList();
+  }
+
+  void setDraining(SimulatedNode node, boolean isDraining) {
+    requireSuccess(admin.setDraining(node.getSpec().name(), isDraining));
   }
 
   /** Runs for {@code duration}, and returns the latencies of the results that were delivered. */

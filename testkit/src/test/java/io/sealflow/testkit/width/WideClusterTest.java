@@ -70,6 +70,23 @@ class WideClusterTest {
     cluster.finishAndVerify();
   }
 
+  /** The balancer of a large cluster moves some log in every zone at any time. */
+  @Test
+  void sealedOutputDoesNotWaitForThePeriodWhileLogsMove() {
+    WideCluster cluster = startCluster(WidePipeline.SEALED, new WideCluster.Size(9, 9, 108, 1));
+    List<SimulatedNode> nodes = cluster.getNodes(NodeRole.INGEST);
+    for (int index = 0; index < 2 * nodes.size(); index++) {
+      SimulatedNode node = nodes.get(index % nodes.size());
+      Duration delay = PHASE.multipliedBy(2L * index).dividedBy(nodes.size());
+      simulation.schedule(delay, () -> cluster.setDraining(node, true));
+      simulation.schedule(delay.plusMillis(2_500), () -> cluster.setDraining(node, false));
+    }
+    for (int phase = 0; phase < 4; phase++) {
+      checkPhase(cluster, 550, 20_000);
+    }
+    cluster.finishAndVerify();
+  }
+
   /** If every replica reported with every heartbeat, a producer would cause 660 bytes a second. */
   @Test
   void replicasOfManyProducersReportInRotation() {
