@@ -26,6 +26,9 @@ final class ReadScheduler {
   /** One of this many reads is for lagging streams, if there are any. */
   private static final int READS_PER_LAGGING_READ = 8;
 
+  /** For this long after the server's start, its lagging streams are replays from checkpoints. */
+  private static final long STARTUP_MILLIS = 60_000;
+
   private final CommittedLogs logs;
   private final SpanCache cache;
   private final ChunkSender sender;
@@ -78,10 +81,12 @@ final class ReadScheduler {
   /**
    * Makes the entries that have been committed until now due, in the groups of {@code kind}.
    *
+   * @param nowMillis the time since the server's start
    * @param isUrgent whether the large reads of current streams go to background threads
    */
   void beginPeriod(long nowMillis, PassKind kind, boolean isUrgent) {
     this.isUrgent = isUrgent;
+    laggingStreams.setPrefersShortLag(nowMillis >= STARTUP_MILLIS);
     for (StreamGroup group : groups.values()) {
       group.beginPeriod(logs, nowMillis, kind);
       group.getMembers().forEach(this::enqueue);

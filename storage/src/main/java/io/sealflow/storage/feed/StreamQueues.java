@@ -15,12 +15,18 @@ import org.jspecify.annotations.Nullable;
  * That of a sparse feed has no limit, and would leave the others idle while it reads.
  *
  * <p>The weight falls with the square of the lag, so that one offset near the end of the logs gets
- * more than the many offsets of a zone that has returned.
+ * more than the many offsets of a zone that has returned. That does not apply to a server that has
+ * just started: all its readers replay, and outputs wait for the one that is furthest behind.
  */
 final class StreamQueues {
   private final SequencedSet<Member> unplanned = new LinkedHashSet<>();
   private final SequencedSet<Member> awaitingBackground = new LinkedHashSet<>();
   private double virtualTime;
+  private boolean prefersShortLag = true;
+
+  void setPrefersShortLag(boolean isPreferred) {
+    prefersShortLag = isPreferred;
+  }
 
   boolean isEmpty() {
     return unplanned.isEmpty() && awaitingBackground.isEmpty();
@@ -69,7 +75,7 @@ final class StreamQueues {
   }
 
   private double getNextTime(Member member) {
-    double lag = 1 + member.cursor.getMeanBacklog();
+    double lag = prefersShortLag ? 1 + member.cursor.getMeanBacklog() : 1;
     return virtualTime + lag * lag / Math.max(1, member.getStream().getLastChunkBytes());
   }
 }

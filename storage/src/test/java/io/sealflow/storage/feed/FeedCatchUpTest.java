@@ -128,6 +128,19 @@ class FeedCatchUpTest extends FeedFixture {
   }
 
   @Test
+  void afterAStartTheOldestReplayDoesNotWaitForLaterOnes() {
+    PacedReader oldest = new PacedReader(0, 2.5);
+    for (int index = 1; index < shardCount; index++) {
+      new PacedReader((7L + index) * ENTRIES_PER_SECOND, 100);
+    }
+
+    runLoad(18);
+
+    // At its speed it needs 13 s. With the later replays first, it needs 21 s.
+    assertThat(oldest.getLagSeconds()).isLessThan(0.2);
+  }
+
+  @Test
   void currentReadersDoNotPayForThoseThatCatchUp() {
     PacedReader current = new PacedReader(committedOffsets[0], 100);
     runLoad(1);
