@@ -242,6 +242,15 @@ abstract class FeedFixture {
 
     @Override
     public Evaluation evaluate(List<byte[]> batches) {
+      return startEvaluation(batches, combinesRows);
+    }
+
+    @Override
+    public Evaluation evaluateUncombined(List<byte[]> batches) {
+      return startEvaluation(batches, false);
+    }
+
+    private Evaluation startEvaluation(List<byte[]> batches, boolean isCombined) {
       Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
       evaluatedRowCount += input.rowCount();
       long[] values = input.getColumn(0).values();
@@ -261,7 +270,7 @@ abstract class FeedFixture {
           selected = Batch.of(rows.length, selected.getColumn(0), padding);
         }
         return new ShardRows(
-            rows.length, BatchCodec.encode(selected), () -> combinesRows ? null : rows);
+            rows.length, BatchCodec.encode(selected), () -> isCombined ? null : rows);
       };
     }
   }

@@ -145,6 +145,23 @@ class SpanCacheTest extends FeedFixture {
   }
 
   @Test
+  void shardsThatSliceCombinedRowsCostTwoFurtherEvaluationsInAll() {
+    startBacklog(Condition.COMBINED_ROWS, 1);
+    simulation.runUntil(openReader(0, 0)::readChunks, TIMEOUT);
+
+    for (int shard = 1; shard < shardCount; shard++) {
+      CheckedReader reader = openReader(shard, 0);
+      for (int round = 0; round < 1_000 && !reader.readChunks(); round++) {
+        reader.requestRandomRange();
+        simulation.runFor(Duration.ofMillis(50));
+      }
+      assertThat(reader.readChunks()).isTrue();
+    }
+
+    assertThat(evaluatedRowCount).isLessThanOrEqualTo(3 * ENTRY_COUNT * LOG_COUNT * ROW_COUNT);
+  }
+
+  @Test
   void keepsRowsUntilTheirReaderHasThemAndThenDeletesItsFiles() {
     startBacklog(Condition.NORMAL, 1);
     CheckedReader stopped = openReader(1, 0);
