@@ -28,6 +28,9 @@ final class EntryAssembler {
   private static final int MAX_ENTRY_ROWS = 8192;
   private static final int MAX_ENTRY_BYTES = 4 << 20;
 
+  private static final int MAX_UNCOMMITTED_ENTRY_COUNT =
+      RecentDigests.MAX_UNCOMMITTED_COUNT / MAX_ENTRY_ROWS;
+
   private record UncommittedEntry(long offset, int rowCount) {}
 
   private final Source source;
@@ -40,6 +43,9 @@ final class EntryAssembler {
   private final RetryResolver retries;
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private int uncommittedRowCount;
+
+  /** The encoded size of a row in the latest entry. */
+  private long bytesPerRow = 1;
 
   /** The highest sequence number whose outcome the caller has got in this session. */
   private volatile long acknowledgedSequence = ProducerState.NO_SEQUENCE;
@@ -81,13 +87,12 @@ final class EntryAssembler {
       return;
     }
     retries.finishRetries();
+    int rowLimit = getRowLimit();
     int count =
         Math.max(
-            1,
-            Math.min(
-                remainingCount, Math.min(MAX_ENTRY_ROWS, MAX_ENTRY_BYTES / request.maxRowBytes)));
+            1, Math.min(remainingCount, Math.min(rowLimit, MAX_ENTRY_BYTES / request.maxRowBytes)));
     long addedBytes = (long) count * request.maxRowBytes;
-    if (rowCount + count > MAX_ENTRY_ROWS || byteCount + addedBytes > MAX_ENTRY_BYTES) {
+    if (rowCount + count > rowLimit || byteCount + addedBytes > MAX_ENTRY_BYTES) {
       finishEntry();
     }
     int fromRow = request.nextRow;
@@ -121,13 +126,16 @@ final class EntryAssembler {
     return state.marks();
   }
 
-  /** Returns whether all uncommitted events keep a digest each if {@link #addRows} adds more. */
+  /**
+   * Returns whether {@link #addRows} may add more. All uncommitted events must keep a digest each,
+   * and later marks must not wait long behind them.
+   */
   boolean canAddRows() {
     while (!uncommittedEntries.isEmpty()
         && uncommittedEntries.getFirst().offset < writer.getCommittedOffset()) {
       uncommittedRowCount -= uncommittedEntries.removeFirst().rowCount;
     }
-    return uncommittedRowCount + rowCount + MAX_ENTRY_ROWS <= RecentDigests.MAX_UNCOMMITTED_COUNT;
+    return uncommittedRowCount + rowCount <= (MAX_UNCOMMITTED_ENTRY_COUNT - 1) * getRowLimit();
   }
 
   /** Records that the caller has got the outcomes up to {@code sequence}. */
@@ -159,6 +167,7 @@ final class EntryAssembler {
     byte[] batch = BatchCodec.encode(BatchBuilder.concatenate(parts));
     uncommittedEntries.add(new UncommittedEntry(writer.getNextOffset(), rowCount));
     uncommittedRowCount += rowCount;
+    bytesPerRow = Math.max(1, batch.length / rowCount);
     appendEntry(
         new LogEntry.Events(
             firstSequence,
@@ -173,6 +182,10 @@ final class EntryAssembler {
     skippedRanges.clear();
     rowCount = 0;
     byteCount = 0;
+  }
+
+  private int getRowLimit() {
+    return (int) Math.max(1, Math.min(MAX_ENTRY_ROWS, writer.getEntryLimitBytes() / bytesPerRow));
   }
 
   private static long[] toArray(List<Long> sequences) {

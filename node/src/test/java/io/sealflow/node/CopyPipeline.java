@@ -17,6 +17,8 @@ import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.Simulation;
+import io.sealflow.storage.journal.JournalSettings;
+import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,11 @@ final class CopyPipeline {
   }
 
   CopyPipeline(Simulation simulation, int dataNodeCount, NodeRole... dataRoles) {
+    this(simulation, JournalSettings.SMALL, dataNodeCount, dataRoles);
+  }
+
+  CopyPipeline(
+      Simulation simulation, JournalSettings settings, int dataNodeCount, NodeRole... dataRoles) {
     this.simulation = simulation;
     cluster =
         new AssembledCluster(
@@ -60,7 +67,9 @@ final class CopyPipeline {
                         id < 3
                             ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER)
                             : Simulation.createNodeSpec(id, dataRoles))
-                .toList());
+                .toList(),
+            WorkerSettings.DEFAULT,
+            settings);
     client = connect(simulation.addClient());
     Bundle bundle = createBundle(TEXT, 1);
     waitFor(client.getAdminClient().waitUntilReady(TIMEOUT));

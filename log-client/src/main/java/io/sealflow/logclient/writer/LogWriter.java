@@ -55,6 +55,14 @@ public interface LogWriter {
   }
 
   /**
+   * Returns the size of an entry with which the other writers of a congested connection do not wait
+   * long for their turns, or {@link Long#MAX_VALUE}.
+   */
+  default long getEntryLimitBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Appends {@code entry} and returns its offset. Allowed after {@link Listener#onOpened}. Append
    * rows and events only with credit; marks, step markers and cuts need none. Replica failures and
    * rolls are handled internally and never change offsets.

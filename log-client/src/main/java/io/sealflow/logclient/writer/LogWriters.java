@@ -4,6 +4,7 @@ import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.log.LogMessages.Acknowledgement;
@@ -23,10 +24,16 @@ public final class LogWriters implements LogWriter.Factory {
   /** Longer than a producer's linger, so that under load the next append carries the offset. */
   static final Duration COMMIT_NOTIFICATION_DELAY = Duration.ofMillis(12);
 
+  /** The initial send window of producers, whose link may be slow. */
+  private static final long PRODUCER_WINDOW_BYTES = 256 << 10;
+
+  /** That of workers, whose steps release bursts of output that should take one round trip. */
+  private static final long OUTPUT_WINDOW_BYTES = 4 << 20;
+
   final EventLoop loop;
   private final Network network;
   final ControllerClient controller;
-  final PeerOutbox<Append> outbox;
+  private final PeerOutbox<Append> outbox;
   private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private final Map<LogId, Long> writtenEpochs = new HashMap<>();
@@ -41,6 +48,7 @@ public final class LogWriters implements LogWriter.Factory {
     this.controller = controller;
     outbox = new PeerOutbox<>(loop, LogMessages.Appends::new);
     network.setHandler(LogMessages.Acknowledgements.class, this::handleAcknowledgements);
+    network.setHandler(LogMessages.WindowProbeReply.class, this::handleProbeReply);
   }
 
   @Override
@@ -67,8 +75,12 @@ public final class LogWriters implements LogWriter.Factory {
     return network.getFeatureLevel();
   }
 
-  SendQueue getSendQueue(int nodeId) {
-    return sendQueues.computeIfAbsent(nodeId, id -> new SendQueue(network.getPeer(id)));
+  SendQueue getSendQueue(int nodeId, LogId log) {
+    long windowBytes =
+        log.group().kind() == LogGroup.Kind.SOURCE ? PRODUCER_WINDOW_BYTES : OUTPUT_WINDOW_BYTES;
+    return sendQueues.computeIfAbsent(
+        nodeId,
+        id -> new SendQueue(network.getPeer(id), outbox, windowBytes, loop.getMonotonicNanos()));
   }
 
   void addWriter(QuorumWriter writer) {
@@ -114,6 +126,13 @@ public final class LogWriters implements LogWriter.Factory {
     long nowNanos = loop.getMonotonicNanos();
     writersById.values().forEach(writer -> writer.notifyCommit(nowNanos));
     scheduleNotifications();
+  }
+
+  private void handleProbeReply(Peer peer, LogMessages.WindowProbeReply reply) {
+    SendQueue queue = sendQueues.get(peer.getNodeId());
+    if (queue != null) {
+      queue.handleProbeReply(reply, loop.getMonotonicNanos());
+    }
   }
 
   private void handleAcknowledgements(Peer peer, LogMessages.Acknowledgements message) {

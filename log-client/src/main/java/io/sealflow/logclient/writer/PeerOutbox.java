@@ -39,7 +39,14 @@ public final class PeerOutbox<T> {
     queue.items.add(item);
     queue.byteCount += byteCount;
     if (queue.byteCount >= MAX_MESSAGE_BYTES) {
-      queues.remove(peer);
+      flushPeer(peer);
+    }
+  }
+
+  /** Sends the items for {@code peer} now, so that its next message follows them. */
+  void flushPeer(Peer peer) {
+    PeerQueue<T> queue = queues.remove(peer);
+    if (queue != null) {
       peer.send(messageFactory.apply(queue.items));
     }
   }

@@ -185,6 +185,18 @@ public final class QuorumWriter implements LogWriter {
   }
 
   @Override
+  public long getEntryLimitBytes() {
+    long limitBytes = Long.MAX_VALUE;
+    for (ReplicaChannel channel : channels) {
+      // A replica that the other two have left behind delays no commit.
+      if (channel.getDurableOffset() >= getCommittedOffset()) {
+        limitBytes = Math.min(limitBytes, channel.getShareBytes());
+      }
+    }
+    return limitBytes;
+  }
+
+  @Override
   public long append(LogEntry entry) {
     if (phase == Phase.OPENING || phase == Phase.CLOSED) {
       throw new IllegalStateException("append to a log writer in phase " + phase);
@@ -210,6 +222,7 @@ public final class QuorumWriter implements LogWriter {
   @Override
   public void close() {
     if (!channels.isEmpty()) {
+      channels.forEach(ReplicaChannel::dropRetainedEntries);
       channels.forEach(ReplicaChannel::sendCommittedOffset);
       writers.removeWriter(this);
       if (requireNonNull(description).source() == null) {
@@ -251,7 +264,7 @@ public final class QuorumWriter implements LogWriter {
           }
         }
         rollAdvised |= acknowledgement.rollAdvised();
-        commitEntries(getQuorumOffset());
+        commitEntries(getQuorumOffset(), nowNanos);
       }
     }
   }
@@ -486,7 +499,10 @@ public final class QuorumWriter implements LogWriter {
     return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
   }
 
-  private void commitEntries(long offset) {
+  private void commitEntries(long offset, long nowNanos) {
+    for (ReplicaChannel channel : channels) {
+      channel.retainUnsentEntries(offset, nowNanos);
+    }
     reportProgress(window.commit(offset));
   }
 

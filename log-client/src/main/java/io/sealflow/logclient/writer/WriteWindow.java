@@ -67,6 +67,10 @@ final class WriteWindow {
     return entries.size() < MAX_ENTRY_COUNT && byteCount < MAX_BYTES;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   long getCommittedOffset() {
     return committedOffset;
   }

@@ -7,6 +7,7 @@ import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
 import io.sealflow.protocol.wire.Principal;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,28 @@ public final class LogMessages implements MessageCatalog {
      */
     RECEIVING
   }
+
+  /**
+   * Asks a replica node to answer once it has synced the appends that precede this message.
+   *
+   * @param sentBytes the size of all entries that the sender has sent to the node
+   * @param sentNanos the sender's monotonic time
+   */
+  @MessageType(id = 118, senders = Principal.Role.PRODUCER)
+  @SinceRevision(WindowProbe.FEATURE_LEVEL)
+  public record WindowProbe(long sentBytes, long sentNanos) implements Message {
+    public static final int FEATURE_LEVEL = 5;
+  }
+
+  /**
+   * The answer to {@code probe}.
+   *
+   * @param syncNanos the part of its wait for the disk that no long write queue has caused
+   * @param pauseNanos how long other work may have kept the node's event loop from reading it
+   */
+  @MessageType(id = 119)
+  @SinceRevision(WindowProbe.FEATURE_LEVEL)
+  public record WindowProbeReply(WindowProbe probe, long syncNanos, long pauseNanos) implements Message {}
 
   /** Asks a peer for the entries {@code fromOffset} to {@code toOffset - 1} of one epoch. */
   @MessageType(id = 102)

@@ -105,6 +105,11 @@ public final class FileJournal implements Journal {
   }
 
   @Override
+  public long getQueuedBytes() {
+    return space.getQueuedBytes();
+  }
+
+  @Override
   public boolean contains(LogId log, long offset) {
     return findEntry(log, offset) != null;
   }

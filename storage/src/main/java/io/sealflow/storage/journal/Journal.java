@@ -34,6 +34,9 @@ public interface Journal {
   /** Runs {@code onDurable}, in call order and never inline, once earlier changes are durable. */
   void sync(Runnable onDurable);
 
+  /** Returns the size of the changes that wait for a group commit. */
+  long getQueuedBytes();
+
   boolean contains(LogId log, long offset);
 
   /** Returns the tag of an entry, or {@code absentTag} if the log has no entry there. */

@@ -22,6 +22,10 @@ import java.util.function.Consumer;
 /** Fetches missing entries from peers: gaps, repairs and the copying step of a recovery. */
 final class GapFiller {
   private static final int MAX_FETCH_COUNT = 16;
+
+  /** Behind a long write queue, a fetch also counts until its entries are synced. */
+  private static final int MAX_CONGESTED_FETCH_COUNT = 4;
+
   private static final long FETCH_TIMEOUT_NANOS = Duration.ofMillis(300).toNanos();
 
   /**
@@ -46,6 +50,7 @@ final class GapFiller {
 
   private final CopyAdmission admission;
 
+  private int unsyncedFetchCount;
   private long fetchedEntryCount;
   private long backgroundBudgetBytes = BACKGROUND_BYTES_PER_PERIOD;
 
@@ -71,7 +76,13 @@ final class GapFiller {
     if (replica.mayHaveGap() && !fetches.containsKey(replica.log)) {
       waitingReplicas.add(replica);
     }
-    while (fetches.size() < MAX_FETCH_COUNT && !waitingReplicas.isEmpty()) {
+    startWaitingFetches();
+  }
+
+  private void startWaitingFetches() {
+    while (!waitingReplicas.isEmpty()
+        && fetches.size() + unsyncedFetchCount
+            < (isJournalCongested() ? MAX_CONGESTED_FETCH_COUNT : MAX_FETCH_COUNT)) {
       LogReplica next = waitingReplicas.iterator().next();
       waitingReplicas.remove(next);
       startFetch(next);
@@ -92,6 +103,20 @@ final class GapFiller {
 
   long getFetchedEntryCount() {
     return fetchedEntryCount;
+  }
+
+  private boolean isJournalCongested() {
+    return journal.getQueuedBytes() >= WindowProbeResponder.CONGESTED_QUEUE_BYTES;
+  }
+
+  /** Fetches would otherwise fill the write queue, and writers would yield the disk to them. */
+  private void countUntilSynced() {
+    unsyncedFetchCount++;
+    journal.sync(
+        () -> {
+          unsyncedFetchCount--;
+          startWaitingFetches();
+        });
   }
 
   private void startFetch(LogReplica replica) {
@@ -156,6 +181,9 @@ final class GapFiller {
     if (hasProgressed) {
       fetchedEntryCount += reply.entries().size();
       fetches.remove(replica.log);
+      if (isJournalCongested()) {
+        countUntilSynced();
+      }
       onFilled.accept(replica);
       checkReplica(replica);
     } else if (fetch != null && fetch.request().equals(reply.request())) {

@@ -83,6 +83,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     gapFiller =
         new GapFiller(context, metadata, journal, replicas, comparator, this::handleFilledGap);
     new FetchServer(context, journal, replicas);
+    new WindowProbeResponder(context, journal, syncs);
     Network network = context.network();
     network.setHandler(LogUpdate.class, this::handleLogUpdate);
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
