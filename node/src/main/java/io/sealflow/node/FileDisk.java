@@ -8,6 +8,7 @@ import io.sealflow.protocol.env.FileMapping;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
@@ -105,6 +106,23 @@ final class FileDisk implements Disk {
     @Override
     public void sync(Runnable onDurable) {
       queue.submit(() -> channel.force(false), onDurable);
+    }
+
+    @Override
+    public void flushRange(long position, long byteCount, Runnable onFlushed) {
+      queue.submit(() -> forceRange(position, byteCount), onFlushed);
+    }
+
+    /** The JDK forces a part of a file only through a mapping, whose pages need not be touched. */
+    private void forceRange(long position, long byteCount) throws IOException {
+      long mappedBytes = Math.min(byteCount, channel.size() - position);
+      if (mappedBytes > 0) {
+        try (Arena arena = Arena.ofConfined()) {
+          channel.map(FileChannel.MapMode.READ_WRITE, position, mappedBytes, arena).force();
+        } catch (UncheckedIOException exception) {
+          throw exception.getCause();
+        }
+      }
     }
 
     @Override

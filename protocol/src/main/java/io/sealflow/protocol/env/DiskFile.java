@@ -20,6 +20,14 @@ public interface DiskFile extends AutoCloseable {
    */
   void sync(Runnable onDurable);
 
+  /**
+   * As {@link #sync}, but need only write the given range to the disk, and promises no durability.
+   * A later sync then has less to write at once.
+   */
+  default void flushRange(long position, long byteCount, Runnable onFlushed) {
+    sync(onFlushed);
+  }
+
   /** Closes the file after its pending syncs. */
   @Override
   void close();

@@ -149,7 +149,7 @@ public final class CheckpointDownload {
       return;
     }
     try (DiskFile file = store.openStagedFile(reply.file())) {
-      CheckpointWrites.writeBytes(file, receivedPosition, ByteBuffer.wrap(reply.bytes()), _ -> {});
+      CheckpointWrites.writeBytes(file, receivedPosition, ByteBuffer.wrap(reply.bytes()));
     }
     receivedPosition += reply.bytes().length;
     missingBytes -= reply.bytes().length;

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -80,6 +82,9 @@ public final class CheckpointStore {
 
   /** Whether a staged file was corrupt. It may have been a link to an own file. */
   private boolean hasCorruptDownload;
+
+  /** How much of the latest state file its writer has flushed. */
+  private final Map<String, Long> flushedBytesByName = new HashMap<>();
 
   private long generation;
 
@@ -295,7 +300,16 @@ public final class CheckpointStore {
 
   StateFileWriter createStateFile(StateFileWriter.Encoder encoder, Runnable onSynced) {
     String name = "state-" + Long.toHexString(loop.getRandom().nextLong());
-    return new StateFileWriter(directory, name, this::getUsableBytes, encoder, onSynced);
+    flushedBytesByName.clear();
+    return new StateFileWriter(
+        directory,
+        name,
+        this::getUsableBytes,
+        encoder,
+        flushedBytes -> {
+          flushedBytesByName.put(name, flushedBytes);
+          onSynced.run();
+        });
   }
 
   /** Computes sizes and checksums, a few megabytes for each task of the event loop. */
@@ -315,9 +329,18 @@ public final class CheckpointStore {
       directory.syncDirectory(guardCallback(onDurable));
       return;
     }
-    try (DiskFile file = directory.openFile(names.getFirst())) {
-      file.sync(guardCallback(() -> syncFiles(names.subList(1, names.size()), onDurable)));
-    }
+    String name = names.getFirst();
+    DiskFile file = directory.openFile(name);
+    Runnable onSynced = guardCallback(() -> syncFiles(names.subList(1, names.size()), onDurable));
+    CheckpointWrites.flushPieces(
+        file,
+        // A download has synced its pieces as they arrived.
+        name.startsWith(STAGED_PREFIX) ? file.getSize() : flushedBytesByName.getOrDefault(name, 0L),
+        _ -> {},
+        () -> {
+          file.sync(onSynced);
+          file.close();
+        });
   }
 
   /** Makes {@code newManifest}, whose files are durable, the current checkpoint. */

@@ -11,11 +11,12 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a state file in slices. It holds no file open, so it can be abandoned between them. */
+/** Writes a state file in slices. It can be abandoned between them. */
 final class StateFileWriter {
   private static final int BUFFER_BYTES = 1 << 18;
 
@@ -34,17 +35,18 @@ final class StateFileWriter {
   private final CRC32C checksum = new CRC32C();
   private final SlicedIo slices;
   private @Nullable SnapshotWriter snapshot;
-  private final Runnable onSynced;
+  private final LongConsumer onSynced;
   private long sizeBytes;
   private long syncedBytes;
+  private boolean isFlushing;
   private boolean isDiskFull;
 
   /**
-   * Creates a writer that starts {@code encoder} in its first slice, and runs {@code onSynced}
-   * whenever {@link #awaitsSync} may have become false.
+   * Creates a writer that starts {@code encoder} in its first slice, and passes {@code onSynced}
+   * the flushed size whenever {@link #awaitsSync} may have become false.
    */
   StateFileWriter(
-      Disk directory, String name, LongSupplier usableBytes, Encoder encoder, Runnable onSynced) {
+      Disk directory, String name, LongSupplier usableBytes, Encoder encoder, LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.directory = directory;
     this.name = name;
@@ -91,6 +93,26 @@ final class StateFileWriter {
     return isDiskFull ? null : new StoredFile(name, sizeBytes, (int) checksum.getValue());
   }
 
+  /** The slices that block the replica are written without a pause, so many pieces may wait. */
+  private void startFlushing() {
+    if (isFlushing || sizeBytes - syncedBytes < CheckpointWrites.SYNC_INTERVAL_BYTES) {
+      return;
+    }
+    isFlushing = true;
+    DiskFile file = directory.openFile(name);
+    CheckpointWrites.flushPieces(
+        file,
+        syncedBytes,
+        end -> {
+          syncedBytes = end;
+          onSynced.accept(end);
+        },
+        () -> {
+          isFlushing = false;
+          file.close();
+        });
+  }
+
   private final class FileAppender extends OutputStream {
     @Override
     public void write(int value) throws IOException {
@@ -103,17 +125,11 @@ final class StateFileWriter {
         throw new DiskFullException();
       }
       try (DiskFile file = directory.openFile(name)) {
-        CheckpointWrites.writeBytes(
-            file,
-            sizeBytes,
-            ByteBuffer.wrap(bytes, offset, length),
-            end -> {
-              syncedBytes = Math.max(syncedBytes, end);
-              onSynced.run();
-            });
+        file.write(sizeBytes, ByteBuffer.wrap(bytes, offset, length));
       }
       checksum.update(bytes, offset, length);
       sizeBytes += length;
+      startFlushing();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.worker.checkpoint;
 
+import static io.sealflow.worker.checkpoint.CheckpointWrites.SYNC_INTERVAL_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,9 +13,12 @@ import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +30,8 @@ class StateFileTest {
   private static final String NAME = "state";
   private static final List<Long> VALUES = LongStream.range(0, 100_000).boxed().toList();
 
-  private final SimulatedNode node = new Simulation(0).addNode(1, NodeRole.WORKER, _ -> {});
+  private final Simulation simulation = new Simulation(0);
+  private final SimulatedNode node = simulation.addNode(1, NodeRole.WORKER, _ -> {});
   private final Disk directory = node.getContext().disk();
   private final List<Long> decodedValues = new ArrayList<>();
 
@@ -54,6 +59,23 @@ class StateFileTest {
     assertThat(directory.listNames()).isEmpty();
   }
 
+  /** A sync of all pieces at once would stall the journals on a slow disk. */
+  @Test
+  void blockingWriterFlushesOnePieceAtATime() {
+    List<Long> flushedEnds = new ArrayList<>();
+    long initialSyncCount = node.getDisk().getSyncCount();
+
+    writeFile(
+        Collections.nCopies((int) (3 * SYNC_INTERVAL_BYTES / Long.BYTES), 0L),
+        () -> Long.MAX_VALUE,
+        flushedEnds::add);
+
+    assertThat(node.getDisk().getSyncCount() - initialSyncCount).isEqualTo(1);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(flushedEnds)
+        .containsExactly(SYNC_INTERVAL_BYTES, 2 * SYNC_INTERVAL_BYTES, 3 * SYNC_INTERVAL_BYTES);
+  }
+
   private SlicedIo createReader() {
     return StateFileReader.readFile(
         directory,
@@ -64,6 +86,11 @@ class StateFileTest {
   }
 
   private @Nullable StoredFile writeFile(LongSupplier usableBytes) {
+    return writeFile(VALUES, usableBytes, _ -> {});
+  }
+
+  private @Nullable StoredFile writeFile(
+      List<Long> values, LongSupplier usableBytes, LongConsumer onSynced) {
     StateFileWriter writer =
         new StateFileWriter(
             directory,
@@ -72,7 +99,7 @@ class StateFileTest {
             output ->
                 new SnapshotWriter() {
                   private final SlicedIo slices =
-                      SlicedIo.forEach(VALUES, value -> SlicedIo.of(() -> output.writeLong(value)));
+                      SlicedIo.forEach(values, value -> SlicedIo.of(() -> output.writeLong(value)));
 
                   @Override
                   public boolean isBlocking() {
@@ -84,7 +111,7 @@ class StateFileTest {
                     return slices.proceed();
                   }
                 },
-            () -> {});
+            onSynced);
     boolean isComplete = false;
     while (!isComplete) {
       isComplete = writer.writeSlice();
