@@ -31,6 +31,10 @@ final class FeedSession {
   private final List<Probe> pendingProbes = new ArrayList<>();
   private boolean isPollDue;
   private boolean isAnswerAwaited;
+
+  /** A first chunk may begin to arrive after the poll that opened its stream has been answered. */
+  private boolean isFirstChunkAwaited;
+
   private int unansweredRounds;
   private int ticksSincePoll;
   private long periodMillis;
@@ -47,6 +51,7 @@ final class FeedSession {
     ReaderStream stream = new ReaderStream(streamId, this, reader, start);
     streams.put(streamId, stream);
     pendingOpens.add(new OpenStream(streamId, view, start));
+    isFirstChunkAwaited = true;
     requestPoll();
     return stream;
   }
@@ -71,7 +76,7 @@ final class FeedSession {
   /** A stream is not idle while the server's answers wait behind a frame that is arriving. */
   void countTick() {
     ticksSincePoll++;
-    long position = isAnswerAwaited ? server.getPartialFramePosition() : 0;
+    long position = isAnswerAwaited || isFirstChunkAwaited ? server.getPartialFramePosition() : 0;
     remainingTransferTicks =
         position > partialFramePosition
             ? TRANSFER_GAP_TICKS
@@ -92,11 +97,13 @@ final class FeedSession {
   }
 
   void onData(Data data) {
+    isFirstChunkAwaited = false;
     recordAnswer();
     forStream(data.streamId(), stream -> stream.onData(data));
   }
 
   void onFragment(Fragment fragment) {
+    isFirstChunkAwaited = false;
     recordAnswer();
     forStream(fragment.streamId(), stream -> stream.onFragment(fragment));
   }
