@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.wire.Message;
@@ -12,7 +13,6 @@ import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
-import io.sealflow.protocol.env.NodeRole;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,7 +42,8 @@ class ProducerOverloadTest {
   }
 
   private final Simulation simulation = new Simulation(1);
-  private final CopyPipeline pipeline = new CopyPipeline(simulation, JournalSettings.DEFAULT, 6, NodeRole.INGEST, NodeRole.WORKER);
+  private final CopyPipeline pipeline =
+      new CopyPipeline(simulation, JournalSettings.DEFAULT, 6, NodeRole.INGEST, NodeRole.WORKER);
   private final SimulatedClient process = simulation.addClient();
   private final List<Load> loads = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
@@ -56,7 +57,8 @@ class ProducerOverloadTest {
     SealflowClient client = pipeline.connect(process);
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       loads.add(
-          new Load(pipeline.waitFor(client.openProducer(ProducerOptions.of("events", "p" + index)))));
+          new Load(
+              pipeline.waitFor(client.openProducer(ProducerOptions.of("events", "p" + index)))));
     }
     simulation.getNetwork().setFilter(this::recordMessage);
   }

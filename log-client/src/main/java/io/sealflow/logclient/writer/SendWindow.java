@@ -116,7 +116,8 @@ final class SendWindow {
             wasFullInRound ? 2 * limitBytes : 0,
             (long) (bytesPerNano * (double) (2 * roundTripNanos + MAX_PAUSE_NANOS)));
     long keptBytes = Math.max(initialBytes, (long) (DECAY_FACTOR * (double) limitBytes));
-    long maxBytes = Math.min(MAX_LIMIT_BYTES, Math.max(Math.min(limitBytes, keptBytes), neededBytes));
+    long maxBytes =
+        Math.min(MAX_LIMIT_BYTES, Math.max(Math.min(limitBytes, keptBytes), neededBytes));
     if (queueingNanos > 2 * MAX_TARGET_NANOS) {
       // The capacity has dropped, and halving the limit would take several of these long rounds.
       maxBytes = Math.min(maxBytes, (long) (bytesPerNano * (baseDelayNanos + MAX_TARGET_NANOS)));

@@ -89,7 +89,8 @@ public final class LogMessages implements MessageCatalog {
    */
   @MessageType(id = 119)
   @SinceRevision(WindowProbe.FEATURE_LEVEL)
-  public record WindowProbeReply(WindowProbe probe, long syncNanos, long pauseNanos) implements Message {}
+  public record WindowProbeReply(WindowProbe probe, long syncNanos, long pauseNanos)
+      implements Message {}
 
   /** Asks a peer for the entries {@code fromOffset} to {@code toOffset - 1} of one epoch. */
   @MessageType(id = 102)

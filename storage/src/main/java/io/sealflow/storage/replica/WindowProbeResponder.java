@@ -46,7 +46,8 @@ final class WindowProbeResponder {
           long waitNanos = loop.getMonotonicNanos() - receivedNanos;
           long latencyNanos = (long) (latencyShare * (double) waitNanos);
           long syncNanos = Math.min(waitNanos, latencyNanos + SYNC_TASK_COUNT * pauseNanos);
-          peer.send(new WindowProbeReply(probe, Math.min(MAX_LATENCY_NANOS, syncNanos), pauseNanos));
+          peer.send(
+              new WindowProbeReply(probe, Math.min(MAX_LATENCY_NANOS, syncNanos), pauseNanos));
         });
   }
 

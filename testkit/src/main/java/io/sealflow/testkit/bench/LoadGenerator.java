@@ -62,6 +62,8 @@ final class LoadGenerator implements AutoCloseable {
         }
       }
     }
+    drivers.forEach(
+        driver -> driver.limitBuffer(Runtime.getRuntime().maxMemory() / 3 / drivers.size()));
     drivers.stream()
         .map(driver -> driver.callOnLoop(ProducerDriver::openSession))
         .toList()

@@ -35,6 +35,9 @@ final class ProducerDriver {
    */
   private static final int SESSION_BUFFER_EVENTS = 2 * MAX_BUFFERED_EVENTS;
 
+  /** The memory that an unacknowledged event takes in its client, with that of a small batch. */
+  private static final int BUFFERED_EVENT_BYTES = 160;
+
   private static final int MAX_SESSION_COUNT = 100;
 
   /** How long after the end of the load a producer that is behind continues to send. */
@@ -50,6 +53,7 @@ final class ProducerDriver {
   /** Null while the producer has no session that may send. */
   private @Nullable DriverSession session;
 
+  private long maxUnacknowledgedCount = MAX_BUFFERED_EVENTS;
   private long nextSequence;
   private long sealedMillis;
   private boolean isOpening;
@@ -60,6 +64,11 @@ final class ProducerDriver {
     this.client = client;
     this.source = source;
     this.index = index;
+  }
+
+  /** Beyond {@code memoryBytes}, the producer falls behind its schedule instead of failing. */
+  void limitBuffer(long memoryBytes) {
+    maxUnacknowledgedCount = Math.clamp(memoryBytes / BUFFERED_EVENT_BYTES, 1, MAX_BUFFERED_EVENTS);
   }
 
   SealflowClient getClient() {
@@ -96,7 +105,8 @@ final class ProducerDriver {
     return client
         .openProducer(
             ProducerOptions.of(source.name(), Integer.toString(index))
-                .withMaxBufferedEvents(SESSION_BUFFER_EVENTS))
+                .withMaxBufferedEvents(SESSION_BUFFER_EVENTS)
+                .withoutMemoryLimit())
         .thenAcceptAsync(this::resumeSending, client.getLoop())
         .whenComplete(
             (_, failure) -> {
@@ -184,7 +194,7 @@ final class ProducerDriver {
   private boolean sendBacklog(DriverSession current, long nanos, RunContext context) {
     long dueSequence = source.countSequences(index, nanos);
     long capacity =
-        Math.min(MAX_BATCH_EVENTS, MAX_BUFFERED_EVENTS - current.getUnacknowledgedCount());
+        Math.min(MAX_BATCH_EVENTS, maxUnacknowledgedCount - current.getUnacknowledgedCount());
     long endSequence = Math.min(dueSequence, nextSequence + capacity);
     if (endSequence > nextSequence) {
       Events events = source.generateEvents(index, nextSequence, endSequence);

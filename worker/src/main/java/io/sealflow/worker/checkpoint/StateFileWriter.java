@@ -46,7 +46,11 @@ final class StateFileWriter {
    * the flushed size whenever {@link #awaitsSync} may have become false.
    */
   StateFileWriter(
-      Disk directory, String name, LongSupplier usableBytes, Encoder encoder, LongConsumer onSynced) {
+      Disk directory,
+      String name,
+      LongSupplier usableBytes,
+      Encoder encoder,
+      LongConsumer onSynced) {
     this.onSynced = onSynced;
     this.directory = directory;
     this.name = name;
