@@ -123,3 +123,19 @@ On ten shared cores, the case's lateness grew from 22 to 85 s although each zone
 | Servers whose background threads were saturated accepted other zones' readers | Their sent bytes doubled while one zone's nodes became idle | Such a server refuses. This is the first of the reverted changes; the second, which ran slices on the loop without waiting, is not needed |
 
 Not built: under general overload, all zones could read each log from one replica, which would triple the capacity for costly feeds. It would also triple a server's readers, which is the limit of a wide cluster, and end the zones' independence.
+
+### Results
+
+`CatchUpTest` gives 97% of linear with each of six seeds. A first version gave 75 to 97%, because a second division followed the noise of the traffic reports.
+
+Verified runs on ten cores of a machine with a load average of 60 to 160, so only the shares compare:
+
+| Build | Logs on the nodes of a zone | Evaluated rows/s of a zone | Output | Peak lateness |
+|---|---|---|---|---|
+| `6c7d3edb` | 13 to 49 | About 900,000 | 0 to 500,000 | 85 s |
+| With the three changes | 20 to 26 | About 700,000 | 200,000 to 800,000 | 63 s |
+
+**The case fails there.** The nodes that the throttle resumes last get half the CPU time of the others: 105,000 to 150,000 rows/s, where their quarter of the input is 150,000. A step needs all four nodes.
+
+**Withdrawn: a correction for the nodes' speeds.** For two minutes after a division, each node for which the SEAL stage waited gave a quarter of its logs and backlog to nodes that were eight steps ahead.
+In its one run, at a load average of 158, a whole zone evaluated less than the input, the counts went from 6 to 48, and the lateness reached 85 s. It is untested on an idle machine.

@@ -18,6 +18,9 @@ final class AvoidedServers {
   /** About 200 s. A server that has not been avoided for this long starts at the minimum again. */
   private static final int MAX_AVOIDANCE_TICKS = 2560;
 
+  /** About 5 s. */
+  private static final int REPEATED_TIMEOUT_TICKS = 64;
+
   private static final class Avoidance {
     int durationTicks;
     long endTick;
@@ -26,6 +29,11 @@ final class AvoidedServers {
 
   private final Map<Integer, Avoidance> avoidances = new HashMap<>();
   private final Set<Integer> acceptingNodeIds = new HashSet<>();
+
+  /** The servers that have timed out and not answered since. */
+  private final Set<Integer> silentNodeIds = new HashSet<>();
+
+  private final Map<Integer, Long> timeoutTicks = new HashMap<>();
   private long tick;
 
   void countTick() {
@@ -45,6 +53,21 @@ final class AvoidedServers {
                 Math.max(MIN_AVOIDANCE_TICKS, BACKOFF_FACTOR * avoidance.durationTicks));
     avoidance.endTick = tick + avoidance.durationTicks;
     avoidance.isActive = true;
+  }
+
+  /**
+   * Records whether a server with a stream answers in time. One that times out again soon after the
+   * reader's return is avoided, because the reader never stays long enough to measure it.
+   */
+  void recordResponsiveness(int nodeId, boolean isResponsive) {
+    if (isResponsive) {
+      silentNodeIds.remove(nodeId);
+    } else if (silentNodeIds.add(nodeId)) {
+      Long previousTick = timeoutTicks.put(nodeId, tick);
+      if (previousTick != null && tick - previousTick <= REPEATED_TIMEOUT_TICKS) {
+        avoidServer(nodeId);
+      }
+    }
   }
 
   /** Records a server's reply. An avoidance ends when its time is over and the server accepts. */

@@ -279,10 +279,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     blockedSealRoundCount = Math.max(0, blockedSealRoundCount - 1);
     // A server that says that it lacks entries is not merely slow, so no timeout has to pass.
     boolean hasMissingEntries = openStreams.stream().anyMatch(ReaderStream::hasMissingEntries);
-    boolean hasSlowServer =
-        !policy.avoidsSlowServers()
-            && detector.countRound(
-                streamsByNode.keySet(), this::isSuspected, client.getRoundTicks());
+    boolean hasSlowServer = !policy.avoidsSlowServers() && measureServers();
     previousRangeEnd = rangeEnds.isEmpty() ? new long[0] : rangeEnds.getLast();
     boolean isProbeRound =
         round % policy.roundsPerProbe() == 0 || hasMissingEntries || hasSlowServer;
@@ -292,6 +289,14 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
         && (isWaiting || !hasChunk() || hasMissingEntries || hasSlowServer)) {
       sendProbes();
     }
+  }
+
+  /** Returns whether a measurement has found a slow server. */
+  private boolean measureServers() {
+    for (int nodeId : streamsByNode.keySet()) {
+      routes.getAvoidedServers().recordResponsiveness(nodeId, isResponsive(nodeId));
+    }
+    return detector.countRound(streamsByNode.keySet(), this::isSuspected, client.getRoundTicks());
   }
 
   /**

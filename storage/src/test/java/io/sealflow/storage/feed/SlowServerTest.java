@@ -62,9 +62,16 @@ class SlowServerTest extends FeedFixture {
 
   @BeforeEach
   void startReaders() {
+    startReaders(1);
+  }
+
+  private void startReaders(long seed) {
+    readers.clear();
+    endOffset = 0;
+    Arrays.fill(replicaOffsets, 0);
     shardCount = 4;
     nanosPerRow = (long) (LOAD * 1e9 / (ENTRIES_PER_SECOND * LOG_COUNT * ROW_COUNT));
-    startCluster(1, Principal.Role.NODE);
+    startCluster(seed, Principal.Role.NODE);
     for (int index = 0; index < ZONE_COUNT * shardCount; index++) {
       readers.add(new ZoneReader(index % ZONE_COUNT, index / ZONE_COUNT));
     }
@@ -92,6 +99,16 @@ class SlowServerTest extends FeedFixture {
 
     assertThat(runAndGetMaxLag(60)).isLessThan(1.2);
     assertThat(runAndGetMaxLag(5)).isLessThan(0.2);
+  }
+
+  /** With these seeds, the server's answers take about as long as the readers' timeout. */
+  @ParameterizedTest
+  @ValueSource(longs = {9, 13})
+  void staysAwayFromAServerThatTimesOutRepeatedly(long seed) {
+    startReaders(seed);
+    simulation.getNode(0).setCpuSpeed(0.05);
+
+    assertThat(runAndGetMaxLag(30)).isLessThan(6);
   }
 
   @Test
