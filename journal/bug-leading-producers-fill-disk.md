@@ -10,8 +10,8 @@ Case `leading-producers-fill-disk-for-good`, from an independent model-run test.
 The alarm says that only the leading producers wait. A request whose entries a full journal refuses now counts as backpressure, not as unreachable replicas.
 
 **Regression.** Case `shifted-source-blocks-awaited-source`: the first fix compared the closed times of all sources of a stage. With `t + 365 days` on one of them, the source that the rows waited for always counted as leading, and got no credit.
-The planner now stores whether the times are comparable (`Stage.hasAlignedSeals`). The lead of one source over another is not limited in a stage with a shift, or in a plan of rules before V5.
+A flag of the plan fixed only that shift. The workers now [report the awaited sources](bug-lead-rule-blocks-awaited-source.md).
 
 **Cost.** In the case, the leading producers stop at 8.6M events, with 600 of 1,024 MiB free. At feature level 4, workers cannot tell which producers a journal stops, and read on as before.
 
-**Test.** `ShortDiskTest.leadingProducersLeaveSpaceForTheLaggingOnes`, `.leadingSourceLeavesSpaceForTheOtherSourceOfItsStage`, `.overloadByUnevenProducersDrains`, `PlannerTest.sealsOfSeveralSourcesAreAlignedOnlyWithoutShift`.
+**Test.** `ShortDiskTest.leadingProducersLeaveSpaceForTheLaggingOnes`, `.leadingSourceLeavesSpaceForTheOtherSourceOfItsStage`, `.overloadByUnevenProducersDrains`.

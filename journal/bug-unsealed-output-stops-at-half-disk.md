@@ -8,6 +8,6 @@ Case `unsealed-output-stops-at-half-disk`, from an independent model-run test of
 
 **Fix.** Large windows count only in a stage of mode `SEAL`. Other stages read on while they can spill.
 
-**Cost.** In such a stage, the windows of leading producers can again take all of the space for spills.
+**Cost.** In such a stage, the windows of leading producers could again take all of the space for spills, which [a later fix](bug-lead-rule-blocks-awaited-source.md) prevents.
 
 **Test.** `ShortDiskTest.outputThatNeedsNoSealContinuesBeyondHalfOfTheDisk` makes no progress without the fix.

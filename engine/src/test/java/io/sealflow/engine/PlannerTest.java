@@ -95,28 +95,6 @@ class PlannerTest {
     assertThat(planText(text.formatted("second")).hasMinorSteps()).isFalse();
   }
 
-  @ParameterizedTest
-  @CsvSource({"time, true", "time + 86400000, false", "time - 1, false"})
-  void sealsOfSeveralSourcesAreAlignedOnlyWithoutShift(String expression, boolean isAligned) {
-    Topology topology =
-        planText(
-            """
-            pipeline: comparison
-            sources:
-              history: {fields: {key: int64, time: timestamp}, seal: [time]}
-              current: {fields: {key: int64, time: timestamp}, seal: [time]}
-            components:
-              mapped: {type: map, input: history, select: {key: key, time: %s}}
-              both: {type: union, inputs: [mapped, current]}
-              totals: {type: aggregate, input: both, by: [key, time], compute: {n: count(*)}}
-            sinks: [totals]
-            """
-                .formatted(expression));
-
-    assertThat(findStage(topology, "totals").stepSources()).hasSize(2);
-    assertThat(findStage(topology, "totals").hasAlignedSeals()).isEqualTo(isAligned);
-  }
-
   @Test
   void pivaraFusesByKeyAndReusesOrder() {
     Topology topology = planPivara("planned");

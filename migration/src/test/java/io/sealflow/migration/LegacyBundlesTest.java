@@ -53,10 +53,7 @@ class LegacyBundlesTest {
     Stream.of(plan.topology().stages(), plan.topology().feeds(), plan.feeds())
         .flatMap(List::stream)
         // The release had no prompt stages.
-        .forEach(
-            element ->
-                lines.add(
-                    element.toString().replace(", isPrompt=false, hasAlignedSeals=false", "")));
+        .forEach(element -> lines.add(element.toString().replace(", isPrompt=false", "")));
     for (Output output : plan.topology().outputs()) {
       lines.add(output.name() + " " + output.marksSteps() + " " + output.schema().fields());
     }

@@ -84,12 +84,6 @@ public record SealTerm(String source, List<List<String>> keyCopies, List<TimeFie
         && timeFields.stream().allMatch(field -> field.closing().equals(TimeMapping.END_OF_STREAM));
   }
 
-  /** Returns whether a time field closes a constant duration before or after the sealed time. */
-  public boolean isShifted() {
-    return timeFields.stream()
-        .anyMatch(field -> !field.closing().retainShifts().equals(TimeMapping.IDENTITY));
-  }
-
   public boolean isTimed() {
     return !timeFields.isEmpty();
   }

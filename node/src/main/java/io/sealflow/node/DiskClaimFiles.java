@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.DiskClaims;
+import io.sealflow.protocol.env.SourceWaits;
 import io.sealflow.protocol.wire.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +29,7 @@ final class DiskClaimFiles implements DiskClaims {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskClaimFiles.class);
 
   private static final String FILE_NAME = "disk-claim";
-  private static final int CLAIM_BYTES = Integer.BYTES + 5 * Long.BYTES;
+  private static final int CLAIM_BYTES = Integer.BYTES + 7 * Long.BYTES;
   private static final int FILE_BYTES = CLAIM_BYTES + Integer.BYTES;
   private static final long READ_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
   private static final long SCAN_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
@@ -66,7 +67,9 @@ final class DiskClaimFiles implements DiskClaims {
             .putLong(claim.maxStateFileBytes())
             .putLong(claim.growthBytes())
             .putLong(claim.shardBytes())
-            .putLong(claim.waitingRowBytes());
+            .putLong(claim.waitingRowBytes())
+            .putLong(claim.waits().awaitedBits())
+            .putLong(claim.waits().sealedBits());
     try {
       isOwnClaimStored = ownFile.write(bytes.putInt(computeChecksum(bytes)).flip(), 0) > 0;
     } catch (IOException exception) {
@@ -134,7 +137,8 @@ final class DiskClaimFiles implements DiskClaims {
         bytes.getLong(),
         bytes.getLong(),
         bytes.getLong(),
-        bytes.getLong());
+        bytes.getLong(),
+        new SourceWaits(bytes.getLong(), bytes.getLong()));
   }
 
   private static int computeChecksum(ByteBuffer bytes) {

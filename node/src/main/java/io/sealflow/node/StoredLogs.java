@@ -125,6 +125,16 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public boolean leadsWithinSource(LogId log) {
+    for (CommittedLogs role : roles) {
+      if (role.leadsWithinSource(log)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public long getEpoch(LogId log) {
     long epoch = 0;
     for (CommittedLogs role : roles) {

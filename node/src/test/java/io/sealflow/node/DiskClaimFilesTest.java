@@ -3,6 +3,7 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.env.DiskClaim;
+import io.sealflow.protocol.env.SourceWaits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskClaimFilesTest {
-  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 500, 300, 70, 900, 4);
+  private static final SourceWaits WAITS = new SourceWaits(2, 5);
+  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 500, 300, 70, 900, 4, WAITS);
 
   @TempDir Path root;
   private long nowNanos;
@@ -31,10 +33,10 @@ class DiskClaimFilesTest {
 
     assertThat(ingest.getTotalClaim())
         .isEqualTo(linked.getTotalClaim())
-        .isEqualTo(new DiskClaim(3, 1000, 300, 140, 1800, 8));
+        .isEqualTo(new DiskClaim(3, 1000, 300, 140, 1800, 8, WAITS));
     linked.setOwnClaim(DiskClaim.JOURNAL_ONLY);
     nowNanos += Duration.ofMillis(20).toNanos();
-    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 500, 300, 70, 900, 4));
+    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 500, 300, 70, 900, 4, WAITS));
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Several nodes share disks that are smaller than the input. No disk may run out of space, and the
@@ -214,6 +215,76 @@ class ShortDiskTest {
     new Sender(client, "events", 0).start(30 * batchesPerSecond, batchesPerSecond, 100);
     waitUntilStalled();
     new Sender(client, "late", 0).start(30 * batchesPerSecond, batchesPerSecond, 100);
+
+    verifyTotals();
+  }
+
+  /** The rows of {@code events} wait for {@code late}, although that has sealed a later time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourceThatTheWaitingRowsAwaitKeepsItsCredit(boolean hasSecondStage) {
+    startSimulation(1);
+    startCluster(Layout.ONE_WORKER, 10 * RESERVE_BYTES, JOURNAL);
+    String source = SOURCE.formatted("event_time", 1);
+    String secondStage =
+        """
+          both: {type: union, inputs: [events, late]}
+          daily: {type: aggregate, input: both, by: [day], compute: {n: count(*)}}
+        """;
+    cluster.deployPipeline(
+        source
+            + source.substring(source.indexOf("  events:")).replace("events:", "late:")
+            + """
+            components:
+              renamed: {type: map, input: late, select: {event_time: event_time, key: key}}
+              joined:
+                type: join
+                kind: left
+                inputs: {left: events, right: renamed}
+                on: [key]
+                interval: {time: event_time, from: 0s, to: 1h}
+              totals: {type: map, input: joined, select: {n: "1", a: p1, b: p2, c: p3}}
+            """
+            + (hasSecondStage ? secondStage + "sinks: [totals, daily]" : "sinks: [totals]"),
+        2);
+    SealflowClient client = cluster.connect(simulation.addClient());
+    Producer late = new Sender(client, "late", 0).producer;
+    senders.clear();
+    cluster.waitFor(late.seal(Duration.ofHours(1).toMillis()));
+    int batchesPerSecond = (int) (RESERVE_BYTES / 2 / BATCH_BYTES);
+    new Sender(client, "events", 0).start(16 * batchesPerSecond, batchesPerSecond, 100);
+    waitUntilStalled();
+
+    cluster.waitFor(late.sendBatch(createBatch(Duration.ofHours(2).toMillis(), 1)));
+    cluster.waitFor(late.sealAll());
+
+    verifyTotals();
+  }
+
+  @Test
+  void leadingProducerLeavesSpaceInTheWindowsOfAThreshold() {
+    int batchesPerSecond = 10;
+    int batchCount = 120 * batchesPerSecond;
+    startSimulation(1);
+    JournalSettings journal =
+        new JournalSettings(64 << 10, 16 << 10, RESERVE_BYTES, RESERVE_BYTES, Duration.ofMillis(2));
+    cluster =
+        new SmallDiskCluster(
+            simulation, Layout.SEPARATE_DISKS, 5 * RESERVE_BYTES, RESERVE_BYTES, journal);
+    cluster.deployPipeline(
+        SOURCE.formatted("second", 2).replace("'1d'", "'10s'")
+            + """
+            components:
+              totals: {type: aggregate, input: events, by: [day], compute: {n: count(*)}}
+              holds: {type: threshold, input: events, by: [key, day], when: count(*) >= 200}
+            sinks: [totals, holds]
+            """,
+        1);
+    openSenders(2, simulation.addClient());
+
+    senders.getFirst().start(batchCount, batchesPerSecond, 1L << 40);
+    waitUntilStalled();
+    senders.getLast().start(batchCount, batchesPerSecond, 1L << 40);
 
     verifyTotals();
   }

@@ -23,7 +23,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.sealflow.model.Component;
 import io.sealflow.model.Pipeline;
 import io.sealflow.model.Signature;
-import io.sealflow.protocol.topology.Stage;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +45,6 @@ final class PlanJson {
     return JsonMapper.builder()
         .annotationIntrospector(new SealedTypes())
         .addModule(references)
-        .addMixIn(Stage.class, StageProperties.class)
         .visibility(PropertyAccessor.GETTER, Visibility.NONE)
         .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
         .visibility(PropertyAccessor.FIELD, Visibility.ANY)
@@ -86,12 +84,6 @@ final class PlanJson {
             return resolveName.apply(pipeline, json.getText());
           }
         });
-  }
-
-  /** Plans of earlier rules must stay readable by the releases that have those rules. */
-  interface StageProperties {
-    @JsonInclude(Include.NON_DEFAULT)
-    boolean hasAlignedSeals();
   }
 
   private static final class SealedTypes extends JacksonAnnotationIntrospector {

@@ -20,6 +20,7 @@ import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.SourceWaits;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.CommittedLogs;
@@ -317,7 +318,16 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   }
 
   private DiskClaim sumReplicaClaims() {
-    return getReports().map(ShardReport::getDiskClaim).reduce(DiskClaim.NONE, DiskClaim::addClaim);
+    SourceWaits waits =
+        resources
+            .memory()
+            .budget()
+            .findWaits(
+                source ->
+                    SourceWaits.getBit(Objects.requireNonNull(metadata.getTopology()), source));
+    return getReports()
+        .map(ShardReport::getDiskClaim)
+        .reduce(DiskClaim.ofWaits(waits), DiskClaim::addClaim);
   }
 
   private void updateShards() {

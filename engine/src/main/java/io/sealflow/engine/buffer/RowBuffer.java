@@ -3,6 +3,7 @@ package io.sealflow.engine.buffer;
 import io.sealflow.engine.batch.Batches;
 import io.sealflow.engine.progress.ClosedRegion;
 import io.sealflow.engine.progress.RegionAdvance;
+import io.sealflow.model.SealTerm;
 import io.sealflow.operators.expression.RadixSorter;
 import io.sealflow.operators.expression.RowOrder;
 import io.sealflow.protocol.batch.Batch;
@@ -11,6 +12,7 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.SourceWaits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,6 +66,7 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
   private final Map<String, KeyStatistics> keysByFileName = new HashMap<>();
   private List<Chunk> chunks = new ArrayList<>();
   private ClosedRegion region;
+  private List<SealTerm> terms = List.of();
   private int groupColumn = -1;
   private long chunkBytes;
   private long reportedBytes;
@@ -81,6 +84,11 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
     this.directory = directory;
     this.budget = budget;
     budget.register(this);
+  }
+
+  /** Declares the term of each part of the regions, for {@link #findWaits}. */
+  public void setTerms(List<SealTerm> partTerms) {
+    terms = partTerms;
   }
 
   /** Declares that the first sort key is the lane, and the second the awaited time. */
@@ -111,12 +119,21 @@ public final class RowBuffer implements MemoryBudget.Spillable, AutoCloseable {
 
   /** Returns false only if {@code newRegion} closes no row. */
   public boolean mayRelease(ClosedRegion newRegion) {
+    return streamMinimums().anyMatch(newRegion::mayContain);
+  }
+
+  @Override
+  public SourceWaits findWaits(ToLongFunction<String> sourceBits) {
+    return isEmpty()
+        ? SourceWaits.NONE
+        : region.findWaits(
+            streamMinimums(), terms.stream().map(SealTerm::source).mapToLong(sourceBits).toArray());
+  }
+
+  private Stream<long[]> streamMinimums() {
     return Stream.concat(
-            chunks.stream().map(Chunk::minimums),
-            spilledRuns.stream()
-                .flatMap(run -> run.blocks().stream())
-                .map(SpilledRun.Block::minimums))
-        .anyMatch(newRegion::mayContain);
+        chunks.stream().map(Chunk::minimums),
+        spilledRuns.stream().flatMap(run -> run.blocks().stream()).map(SpilledRun.Block::minimums));
   }
 
   /** Removes the rows that {@code newRegion} closes. Read all of them before the next release. */

@@ -5,11 +5,13 @@ import io.sealflow.operators.expression.Bitmaps;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.Timestamps;
+import io.sealflow.protocol.env.SourceWaits;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /** The rows that meet a {@link ClosingCondition}: those that are closed in every part. */
 public record ClosedRegion(List<Part> parts) {
@@ -183,6 +185,39 @@ public record ClosedRegion(List<Part> parts) {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns what the oldest rows of the batches with {@code batchMinimums} wait for. A batch that a
+   * release has taken rows from may keep its earlier minimums, and does not count. If no batch
+   * counts, or no single row is the oldest in all parts, every source may be awaited.
+   *
+   * @param sourceBits for each part, the bit of its source
+   */
+  public SourceWaits findWaits(Stream<long[]> batchMinimums, long[] sourceBits) {
+    long[] minimums = new long[countBounds()];
+    Arrays.fill(minimums, Long.MAX_VALUE);
+    batchMinimums
+        .filter(batch -> !mayContain(batch))
+        .forEach(
+            batch -> Arrays.setAll(minimums, bound -> Math.min(minimums[bound], batch[bound])));
+    long awaitedBits = 0;
+    long sealedBits = 0;
+    int index = 0;
+    for (int part = 0; part < sourceBits.length; part++) {
+      boolean isClosed = false;
+      for (Bound bound : parts.get(part).bounds()) {
+        isClosed |= SealMap.isSealed(minimums[index++], bound.times().getMinTime());
+      }
+      if (isClosed) {
+        sealedBits |= sourceBits[part];
+      } else {
+        awaitedBits |= sourceBits[part];
+      }
+    }
+    return awaitedBits == 0
+        ? new SourceWaits(sealedBits, 0)
+        : new SourceWaits(awaitedBits, sealedBits);
   }
 
   /** Returns whether the times of some keys differ. */

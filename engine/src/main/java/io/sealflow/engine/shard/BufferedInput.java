@@ -98,6 +98,7 @@ final class BufferedInput {
     buffer =
         new RowBuffer(
             order, condition.resolve(sources), context.spillDirectory(), context.memoryBudget());
+    buffer.setTerms(condition.terms());
     MemoryBudget.Account budget = context.memoryBudget().openAccount();
     if (speculation != null) {
       preSortBuffer =

@@ -78,6 +78,7 @@ final class HeldErrors {
             hasPanes ? findClosedPanes(sources, _ -> SealMap.OPEN) : condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
+    buffer.setTerms(condition.terms());
     pending = new Rebatcher(buffer::add);
   }
 

@@ -50,6 +50,7 @@ final class HeldOutputBuffer {
             condition.resolve(sources),
             context.spillDirectory(),
             context.memoryBudget());
+    buffer.setTerms(condition.terms());
   }
 
   void add(Batch rows) {

@@ -56,6 +56,12 @@ public interface FeedReader {
   /** As {@link #isJournalFull}, if that journal may have stopped a writer that a seal awaits. */
   boolean isSealBlocked();
 
+  /**
+   * Requests a probe of all logs. Returns false if the last few such probes have found no producer
+   * that has sealed ahead of others.
+   */
+  boolean probeLeadingLog();
+
   /** Keeps {@link #isJournalFull} current until the next chunk is taken, even if chunks wait. */
   void requestProbes();
 

@@ -311,8 +311,11 @@ final class LogRoutes {
    * advancing on their preferred replica are not probed, nor those that only wait for that
    * replica's scheduler, as {@code isQueued} tells by node. No log is probed whose preferred
    * replica {@code isUpToDate}, unless another has reported an entry that has not arrived.
+   *
+   * @param probesAllLogs whether the other logs are probed too, but only on their servers
    */
-  Map<Integer, Positions> beginProbeRound(IntPredicate isQueued, IntPredicate isUpToDate) {
+  Map<Integer, Positions> beginProbeRound(
+      IntPredicate isQueued, IntPredicate isUpToDate, boolean probesAllLogs) {
     for (Route route : routes) {
       boolean isConfirmed =
           isServedByFirstReplica(route)
@@ -330,7 +333,8 @@ final class LogRoutes {
       }
       System.arraycopy(route.latestOffsets, 0, route.previousOffsets, 0, route.replicas.size());
     }
-    return groupPositions(route -> route.isProbed ? route.replicas : List.of());
+    return groupPositions(
+        route -> route.isProbed ? route.replicas : probesAllLogs ? route.server : List.of());
   }
 
   void recordReply(int nodeId, ProbeReply reply) {

@@ -63,8 +63,13 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   private boolean trustsServers;
 
   private boolean areProbesRequested;
+  private boolean isLeadProbeRequested;
   private int fullJournalRoundCount;
   private int blockedSealRoundCount;
+
+  /** The requested probes that must still find no leading log. A new reader has no replies. */
+  private int remainingLeadProbeCount = FULL_JOURNAL_PROBE_ROUNDS;
+
   private boolean isClosed;
 
   RoutedReader(
@@ -154,6 +159,12 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   @Override
   public boolean isSealBlocked() {
     return blockedSealRoundCount > 0;
+  }
+
+  @Override
+  public boolean probeLeadingLog() {
+    isLeadProbeRequested = true;
+    return remainingLeadProbeCount > 0;
   }
 
   @Override
@@ -250,6 +261,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   void onProbeReply(int nodeId, ProbeReply reply) {
     routes.recordReply(nodeId, reply);
+    if (reply.hasLeadingLog()) {
+      remainingLeadProbeCount = FULL_JOURNAL_PROBE_ROUNDS;
+    }
     if (reply.isJournalFull()) {
       fullJournalRoundCount = FULL_JOURNAL_PROBE_ROUNDS * policy.roundsPerProbe();
       if (!reply.hasSpaceForLaggingLogs()) {
@@ -286,7 +300,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     updateStreams(isProbeRound ? Review.ALL : Review.IDLE);
     if (isProbeRound
         && !isClosed
-        && (isWaiting || !hasChunk() || hasMissingEntries || hasSlowServer)) {
+        && (isLeadProbeRequested
+            || isWaiting
+            || !hasChunk()
+            || hasMissingEntries
+            || hasSlowServer)) {
       sendProbes();
     }
   }
@@ -311,9 +329,14 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   void sendProbes() {
     boolean isWatching = policy.detectsStalls() && client.getRoundTicks() > 1;
+    boolean probesAllLogs = isLeadProbeRequested;
+    isLeadProbeRequested = false;
+    if (probesAllLogs) {
+      remainingLeadProbeCount = Math.max(0, remainingLeadProbeCount - 1);
+    }
     areProbesRequested = false;
     routes
-        .beginProbeRound(this::isQueuedOn, this::isUpToDate)
+        .beginProbeRound(this::isQueuedOn, this::isUpToDate, probesAllLogs)
         .forEach((nodeId, positions) -> sendProbe(nodeId, positions, isWatching));
   }
 

@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -263,8 +264,7 @@ public final class Planner {
     }
     List<Shuffle> shuffles =
         new ShufflePlanner(graph, catalog, group, options.combines()).planShuffles();
-    List<SealTerm> awaitedTerms = addFeeds(group.tasks(), shuffles);
-    List<Integer> stepSources = getSourceIndexes(awaitedTerms);
+    List<Integer> stepSources = addFeeds(group.tasks(), shuffles);
     Speculations speculations =
         new SpeculationPlanner(catalog, group.tasks()).planSpeculations(shuffles);
     stagePlans.add(
@@ -278,24 +278,12 @@ public final class Planner {
             group.tasks().stream().map(Task::getName).toList(),
             IntStream.range(firstFeed, feeds.size()).boxed().toList(),
             IntStream.range(firstOutput, outputs.size()).boxed().toList(),
-            stepSources,
-            false,
-            pipeline.rules().isAtLeast(RuleVersion.V5)
-                && stepSources.size() > 1
-                && awaitedTerms.stream().noneMatch(SealTerm::isShifted)));
+            stepSources));
   }
 
-  private List<Integer> getSourceIndexes(List<SealTerm> terms) {
-    return terms.stream()
-        .map(term -> getLogGroup(term.source()).index())
-        .distinct()
-        .sorted()
-        .toList();
-  }
-
-  /** Adds a feed for each origin of each shuffle; returns the terms that the stage awaits. */
-  private List<SealTerm> addFeeds(List<Task> stageTasks, List<Shuffle> shuffles) {
-    List<SealTerm> awaitedTerms = new ArrayList<>();
+  /** Adds a feed for each origin of each shuffle; returns the sources whose steps are awaited. */
+  private List<Integer> addFeeds(List<Task> stageTasks, List<Shuffle> shuffles) {
+    Set<Integer> stepSources = new TreeSet<>();
     for (int index = 0; index < shuffles.size(); index++) {
       List<Shuffle.Port> ports = shuffles.get(index).getPorts();
       Shuffle.Port first = ports.getFirst();
@@ -306,11 +294,11 @@ public final class Planner {
       for (String origin : graph.getStreams().getOrigins(stream)) {
         feeds.add(new PendingFeed(new Plan.FeedPlan(origin, index), stages.size(), awaited));
       }
-      if (awaited) {
-        awaitedTerms.addAll(graph.getTerms(stream));
+      for (SealTerm term : awaited ? graph.getTerms(stream) : List.<SealTerm>of()) {
+        stepSources.add(getLogGroup(term.source()).index());
       }
     }
-    return awaitedTerms;
+    return List.copyOf(stepSources);
   }
 
   /** Adds the log of {@code origin}, if it is read, and those of the sinks computed from it. */

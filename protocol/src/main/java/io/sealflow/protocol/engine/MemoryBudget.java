@@ -1,7 +1,9 @@
 package io.sealflow.protocol.engine;
 
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.SourceWaits;
 import io.sealflow.protocol.memory.MemoryPool;
+import java.util.function.ToLongFunction;
 
 /** How an engine reports its heap to its host, which decides what moves to disk. */
 public interface MemoryBudget {
@@ -24,6 +26,11 @@ public interface MemoryBudget {
 
     default long getSpilledBytes() {
       return 0;
+    }
+
+    /** Returns what its oldest rows wait for; {@code sourceBits} maps the name of a source. */
+    default SourceWaits findWaits(ToLongFunction<String> sourceBits) {
+      return SourceWaits.NONE;
     }
 
     /** Releases the bytes that hold no rows. */

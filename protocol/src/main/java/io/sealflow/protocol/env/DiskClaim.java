@@ -11,6 +11,7 @@ package io.sealflow.protocol.env;
  *     of {@code shardBytes}
  * @param shardBytes what the shard replicas' files take already
  * @param waitingRowBytes the rows that wait for a seal, in memory or in those files
+ * @param waits the sources that most of those rows wait for
  */
 public record DiskClaim(
     int nodeCount,
@@ -18,11 +19,34 @@ public record DiskClaim(
     long maxStateFileBytes,
     long growthBytes,
     long shardBytes,
-    long waitingRowBytes) {
+    long waitingRowBytes,
+    SourceWaits waits) {
   public static final DiskClaim NONE = new DiskClaim(0, 0, 0, 0, 0, 0);
 
   /** The claim of a node that runs no shard replica. */
   public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 0, 0, 0, 0, 0);
+
+  public DiskClaim(
+      int nodeCount,
+      long checkpointBytes,
+      long maxStateFileBytes,
+      long growthBytes,
+      long shardBytes,
+      long waitingRowBytes) {
+    this(
+        nodeCount,
+        checkpointBytes,
+        maxStateFileBytes,
+        growthBytes,
+        shardBytes,
+        waitingRowBytes,
+        SourceWaits.NONE);
+  }
+
+  /** Returns a claim of no space. */
+  public static DiskClaim ofWaits(SourceWaits waits) {
+    return new DiskClaim(0, 0, 0, 0, 0, 0, waits);
+  }
 
   public DiskClaim addClaim(DiskClaim other) {
     return new DiskClaim(
@@ -31,6 +55,7 @@ public record DiskClaim(
         Math.max(maxStateFileBytes, other.maxStateFileBytes),
         growthBytes + other.growthBytes,
         shardBytes + other.shardBytes,
-        waitingRowBytes + other.waitingRowBytes);
+        waitingRowBytes + other.waitingRowBytes,
+        waits.addWaits(other.waits));
   }
 }

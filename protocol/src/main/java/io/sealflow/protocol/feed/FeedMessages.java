@@ -156,7 +156,9 @@ public final class FeedMessages implements MessageCatalog {
    *
    * @param isJournalFull whether the server's writers wait for truncation
    * @param acceptsStreams whether the server has the capacity for the readers of a slow one
-   * @param hasSpaceForLaggingLogs whether only producers that have sealed ahead of others wait
+   * @param hasSpaceForLaggingLogs whether only producers wait that have sealed ahead of others, or
+   *     that the existing steps will give space
+   * @param hasLeadingLog whether the producer of a probed log has sealed ahead of others
    */
   @MessageType(id = 304)
   public record ProbeReply(
@@ -165,7 +167,8 @@ public final class FeedMessages implements MessageCatalog {
       long[] committedOffsets,
       boolean isJournalFull,
       boolean acceptsStreams,
-      @SinceRevision(value = 5, isOptional = true) boolean hasSpaceForLaggingLogs)
+      @SinceRevision(value = 5, isOptional = true) boolean hasSpaceForLaggingLogs,
+      @SinceRevision(value = 5, isOptional = true) boolean hasLeadingLog)
       implements Message {}
 
   /** Asks where the logs of an output of the active pipeline version end. */

@@ -65,8 +65,16 @@ public interface CommittedLogs {
     return false;
   }
 
-  /** Returns whether that journal is known to stop only producers that have sealed ahead. */
+  /**
+   * Returns whether that journal is known to stop only producers that have sealed ahead, or that
+   * the existing steps will give space.
+   */
   default boolean hasSpaceForLaggingLogs() {
+    return false;
+  }
+
+  /** Returns whether the producer of {@code log} has sealed a time that is not yet closed. */
+  default boolean leadsWithinSource(LogId log) {
     return false;
   }
 

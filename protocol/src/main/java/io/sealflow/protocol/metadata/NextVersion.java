@@ -170,8 +170,7 @@ public record NextVersion(Topology topology, PipelineVersion version) {
         toIds(stage.feeds(), version.feeds()),
         toIds(stage.outputs(), version.outputs()),
         stage.stepSources().stream().map(version.sources()::get).toList(),
-        stage.isPrompt(),
-        stage.hasAlignedSeals());
+        stage.isPrompt());
   }
 
   private static Feed translateFeed(Feed feed, PipelineVersion version) {

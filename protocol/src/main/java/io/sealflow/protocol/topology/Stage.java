@@ -13,8 +13,6 @@ import java.util.List;
  * @param stepSources the sources whose seal steps the stage needs; if empty it reads no steps
  * @param isPrompt whether seals that are less than a second apart can release its output, or that
  *     of a stage that awaits it. It then also applies {@link SealStep#isMinor minor} steps
- * @param hasAlignedSeals whether it awaits several sources and shifts the time of none, so that the
- *     one with the least closed time is the one that its rows wait for
  */
 public record Stage(
     String name,
@@ -24,8 +22,7 @@ public record Stage(
     List<Integer> feeds,
     List<Integer> outputs,
     List<Integer> stepSources,
-    @SinceRevision(4) boolean isPrompt,
-    @SinceRevision(5) boolean hasAlignedSeals) {
+    @SinceRevision(4) boolean isPrompt) {
   public static final int MAX_SHARD_COUNT = 4096;
 
   public Stage(
@@ -36,17 +33,15 @@ public record Stage(
       List<Integer> feeds,
       List<Integer> outputs,
       List<Integer> stepSources) {
-    this(name, mode, shardCount, components, feeds, outputs, stepSources, false, false);
+    this(name, mode, shardCount, components, feeds, outputs, stepSources, false);
   }
 
   public Stage toPrompt() {
-    return new Stage(
-        name, mode, shardCount, components, feeds, outputs, stepSources, true, hasAlignedSeals);
+    return new Stage(name, mode, shardCount, components, feeds, outputs, stepSources, true);
   }
 
   public Stage withShardCount(int count) {
-    return new Stage(
-        name, mode, count, components, feeds, outputs, stepSources, isPrompt, hasAlignedSeals);
+    return new Stage(name, mode, count, components, feeds, outputs, stepSources, isPrompt);
   }
 
   /** Returns whether {@code shard} reads log {@code logIndex} of the origins of the feeds. */

@@ -89,6 +89,9 @@ final class ProbeResponder {
     Arrays.setAll(
         committedOffsets,
         slot -> getAvailableOffset(getLog(positions, slot), positions.offsets()[slot]));
+    boolean hasLeadingLog =
+        IntStream.range(0, committedOffsets.length)
+            .anyMatch(slot -> logs.leadsWithinSource(getLog(positions, slot)));
     subscriber.reader.send(
         new ProbeReply(
             subscriber.subscriptionId,
@@ -96,7 +99,8 @@ final class ProbeResponder {
             committedOffsets,
             logs.isJournalFull(),
             load.acceptsStreams(),
-            logs.hasSpaceForLaggingLogs()));
+            logs.hasSpaceForLaggingLogs(),
+            hasLeadingLog));
   }
 
   /** A recovering replica never reports an offset that a reader could take for the log's end. */

@@ -244,8 +244,8 @@ public final class FileJournal implements Journal {
   }
 
   @Override
-  public void setLeadOffsets(ToLongFunction<LogId> leadOffsets) {
-    space.setLeadOffsets(leadOffsets);
+  public void setLeadOffsets(ToLongFunction<LogId> leadOffsets, ToLongFunction<LogId> stepOffsets) {
+    space.setLeadOffsets(leadOffsets, stepOffsets);
   }
 
   @Override
@@ -256,6 +256,11 @@ public final class FileJournal implements Journal {
   @Override
   public boolean hasSpaceForLaggingLogs() {
     return space.hasSpaceForLaggingLogs();
+  }
+
+  @Override
+  public boolean blocksSeal() {
+    return space.blocksSeal();
   }
 
   /** Replaces the budget of the settings. */

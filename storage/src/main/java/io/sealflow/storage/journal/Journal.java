@@ -96,14 +96,22 @@ public interface Journal {
    * Sets the function that returns the offset from which a log's entries wait for the seals of
    * other logs, or {@link Long#MAX_VALUE}. Such entries get only half of the space, so that the
    * other logs can reach their seals.
+   *
+   * @param stepOffsets returns the end of what the existing steps need of a log
    */
-  void setLeadOffsets(ToLongFunction<LogId> leadOffsets);
+  void setLeadOffsets(ToLongFunction<LogId> leadOffsets, ToLongFunction<LogId> stepOffsets);
 
   /** Returns whether those entries have reached their limit. */
   boolean isLeadLimited();
 
   /** Returns whether every log has space, except those that are beyond their lead offsets. */
   boolean hasSpaceForLaggingLogs();
+
+  /**
+   * Returns whether a log that does not lead lacks space, and would also lack it after the
+   * truncation of what the existing steps need. Only reads beyond those steps can then free it.
+   */
+  boolean blocksSeal();
 
   /** Adds a listener for entries that a read or a compaction found corrupt and removed. */
   void addCorruptionListener(Consumer<LogPosition> listener);

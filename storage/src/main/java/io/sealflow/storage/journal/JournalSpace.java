@@ -30,6 +30,7 @@ final class JournalSpace implements CreditPolicy.Growth {
   private final long maxRecordCount;
   private long budgetBytes;
   private ToLongFunction<LogId> leadOffsets = _ -> Long.MAX_VALUE;
+  private ToLongFunction<LogId> stepOffsets = _ -> 0;
   private long measuredWrittenBytes = -1;
   private long garbageBytes;
   private long liveBytes;
@@ -41,6 +42,7 @@ final class JournalSpace implements CreditPolicy.Growth {
 
   private boolean hasLeadingLog;
   private boolean hasSpaceForLaggingLogs;
+  private boolean blocksSeal;
 
   JournalSpace(
       JournalSettings settings,
@@ -75,7 +77,8 @@ final class JournalSpace implements CreditPolicy.Growth {
     measureUsage();
   }
 
-  void setLeadOffsets(ToLongFunction<LogId> newLeadOffsets) {
+  void setLeadOffsets(ToLongFunction<LogId> newLeadOffsets, ToLongFunction<LogId> newStepOffsets) {
+    stepOffsets = newStepOffsets;
     leadOffsets = newLeadOffsets;
   }
 
@@ -112,6 +115,11 @@ final class JournalSpace implements CreditPolicy.Growth {
   /** Returns whether only leading logs lacked space at the last measurement. */
   boolean hasSpaceForLaggingLogs() {
     return hasSpaceForLaggingLogs;
+  }
+
+  /** As {@link Journal#blocksSeal}, at the last measurement. */
+  boolean blocksSeal() {
+    return blocksSeal;
   }
 
   /** Returns whether the leading logs have taken half of the space that is theirs or unused. */
@@ -176,6 +184,17 @@ final class JournalSpace implements CreditPolicy.Growth {
     hasSpaceForLaggingLogs =
         (creditPolicy.getHeadroomBytes() > 0 && !creditPolicy.isContended())
             || logs.stream().allMatch(this::hasSpaceUnlessLeading);
+    blocksSeal =
+        !hasSpaceForLaggingLogs
+            && logs.stream()
+                .anyMatch(index -> !hasSpaceUnlessLeading(index) && !awaitsTruncation(index));
+  }
+
+  /** Returns whether the existing steps need most of the entries of a log that has a share. */
+  private boolean awaitsTruncation(LogIndex index) {
+    return creditPolicy.getCreditShareBytes(index.log) > 0
+        && 2 * index.sumBytesFrom(stepOffsets.applyAsLong(index.log))
+            < index.sumBytesFrom(index.getStartOffset());
   }
 
   private boolean hasSpaceUnlessLeading(LogIndex index) {

@@ -89,7 +89,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     network.setHandler(LogMessages.CheckSegments.class, this::handleCheckSegments);
     network.setHandler(LogMessages.QueryPosition.class, this::reportPosition);
     journal.addCorruptionListener(this::handleCorruption);
-    journal.setLeadOffsets(this::getLeadOffset);
+    journal.setLeadOffsets(this::getLeadOffset, this::getStepOffset);
     metadata.addListener(this::handleMetadataChange);
     context.loop().scheduleRepeating(REPAIR_PERIOD, this::repairReplicas);
     context.loop().scheduleRepeating(TRANSFER_CHECK_PERIOD, appendHandler::checkTransfers);
@@ -414,11 +414,30 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
 
   @Override
   public boolean hasSpaceForLaggingLogs() {
-    return journal.hasSpaceForLaggingLogs();
+    return !journal.blocksSeal();
+  }
+
+  @Override
+  public boolean leadsWithinSource(LogId log) {
+    LogReplica replica = findSourceReplica(log);
+    return replica != null && ProducerLead.leadsWithinSource(replica, metadata);
   }
 
   private long getLeadOffset(LogId log) {
-    LogReplica replica = log.group().kind() == LogGroup.Kind.SOURCE ? replicas.get(log) : null;
-    return replica == null ? Long.MAX_VALUE : ProducerLead.getLeadOffset(replica, metadata);
+    LogReplica replica = findSourceReplica(log);
+    return replica == null
+        ? Long.MAX_VALUE
+        : ProducerLead.getLeadOffset(
+            replica, metadata, context.disk().getClaims().getTotalClaim().waits());
+  }
+
+  private long getStepOffset(LogId log) {
+    return findSourceReplica(log) == null
+        ? 0
+        : metadata.getClosure(log.group().index()).getOffset(log.index());
+  }
+
+  private @Nullable LogReplica findSourceReplica(LogId log) {
+    return log.group().kind() == LogGroup.Kind.SOURCE ? replicas.get(log) : null;
   }
 }

@@ -2,6 +2,7 @@ package io.sealflow.store.budget;
 
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.env.Disk;
+import io.sealflow.protocol.env.SourceWaits;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Limits the rows that the engines of one node buffer while they wait for seals, and tells their
@@ -28,6 +30,9 @@ public final class NodeBudget implements MemoryBudget {
 
   /** Any heap holds this much, and only an operator may be able to end a wait for disk space. */
   private static final long MIN_STEP_GROWTH_BYTES = 1 << 20;
+
+  /** A large buffer has at least one part in this many of the size of the largest. */
+  private static final int LARGE_BUFFER_DIVISOR = 4;
 
   /** A buffer with a backlog loses its permission to add more before any other does. */
   private final class BufferAccount implements Account {
@@ -253,6 +258,22 @@ public final class NodeBudget implements MemoryBudget {
   /** Returns the size of all engines' waiting rows on disk. */
   public long getSpilledBytes() {
     return buffers.stream().mapToLong(Spillable::getSpilledBytes).sum();
+  }
+
+  /**
+   * Returns what the large buffers wait for, if any has spilled. The seals that only small ones
+   * wait for would free no space.
+   */
+  public SourceWaits findWaits(ToLongFunction<String> sourceBits) {
+    if (buffers.stream().allMatch(buffer -> buffer.getSpilledRunCount() == 0)) {
+      return SourceWaits.NONE;
+    }
+    ToLongFunction<Spillable> size = buffer -> buffer.getMemoryBytes() + buffer.getSpilledBytes();
+    long minBytes = buffers.stream().mapToLong(size).max().orElseThrow() / LARGE_BUFFER_DIVISOR;
+    return buffers.stream()
+        .filter(buffer -> size.applyAsLong(buffer) >= minBytes)
+        .map(buffer -> buffer.findWaits(sourceBits))
+        .reduce(SourceWaits.NONE, SourceWaits::addWaits);
   }
 
   /** Returns whether the engine with {@code spillDirectory} has waiting rows on disk. */

@@ -76,7 +76,7 @@ final class PivaraSample {
     return Stream.of(topology.stages(), topology.feeds(), describeOutputs(), feedLines)
         .flatMap(List::stream)
         // The first release had no prompt stages.
-        .map(element -> element.toString().replace(", isPrompt=false, hasAlignedSeals=false", ""))
+        .map(element -> element.toString().replace(", isPrompt=false", ""))
         .toList();
   }
 

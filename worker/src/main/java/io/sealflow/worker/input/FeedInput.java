@@ -178,6 +178,11 @@ public final class FeedInput {
     return reader.isSealBlocked();
   }
 
+  /** Returns whether rows may come from a producer that has sealed ahead of others. */
+  boolean probeLeadingLog() {
+    return tracker.isSource() && reader.probeLeadingLog();
+  }
+
   /** Returns the encoded size of the chunks that have been taken. */
   long getReceivedBytes() {
     return receivedBytes;

@@ -349,12 +349,20 @@ public final class UnorderedDriver implements InputDriver {
     updateReadAhead(hasLimit, hasStep);
   }
 
-  /** What waits for a seal leaves half of the disk to the rows that the next steps will need. */
+  /**
+   * What waits for a seal leaves half of the disk to the rows that the next steps will need. So do
+   * windows whose output needs no seal, while a producer leads: it could fill the disk with windows
+   * that only the rows of the others can close.
+   */
   private boolean exceedsDiskShare(boolean hasLargeWindows) {
     return !diskSpace.hasSpareSpace()
         && context.readsSteps()
         && getReceivedBytes() >= admittedBytesEnd
-        && ((isSealed && hasLargeWindows) || hasSpilledRows.getAsBoolean());
+        && ((hasLargeWindows && (isSealed || hasLeadingLog())) || hasSpilledRows.getAsBoolean());
+  }
+
+  private boolean hasLeadingLog() {
+    return inputs.stream().anyMatch(input -> input.isAwaited && input.chunks.probeLeadingLog());
   }
 
   private boolean isSealBlocked() {

@@ -65,7 +65,8 @@ public final class WorkerDiskSpace {
                 replicas.maxStateFileBytes(),
                 roundDown(Math.max(0, statePool.getFreeBytes()) + shardBytes / 2),
                 roundDown(shardBytes),
-                roundDown(rowBytes + budget.getSpilledBytes())));
+                roundDown(rowBytes + budget.getSpilledBytes()),
+                replicas.waits()));
     DiskClaim total = shardsDirectory.getClaims().getTotalClaim();
     nodeCount = total.nodeCount();
     unclaimedBytes = freeBytes - reserveBytes - total.checkpointBytes();
