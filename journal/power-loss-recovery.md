@@ -44,7 +44,7 @@ Both grow with the shards, and a saturated loop creates more lag. Now the second
 
 ## Copies from peers that had just restarted
 
-The two runs copied 284 and 362 checkpoints, over 100 of them within 20 s of the restart. Most were of `ARRIVAL` stages. Such a replica counted as current unless one of its streams
+The two runs copied 284 and 362 checkpoints. In the first, 104 began within 20 s of the restart, and the most frequent were of `ARRIVAL` stages. Such a replica counted as current unless one of its streams
 lagged, and so also while it had no stream, or while the stage before it replayed. A peer without input for 1.5 s took itself to be cut off, and copied.
 
 A replica is now offered as current only if half of its worker's replicas are. That needs no new field. A rule of the copier, such as no copy soon after its own start, would also have delayed a zone that returns
@@ -56,21 +56,21 @@ The overloaded cluster with full disks, on which replicas began 128 restores, wa
 ## The oldest checkpoints were served last
 
 A server weights lagging streams by the inverse square of their lag, to protect a healthy zone from one that returns. After a power loss outputs wait for the replica that is furthest behind:
-in one run `card_velocity` advanced no faster than its input for 20 s. For its first minute a server now weights by density alone. In `FeedCatchUpTest` the oldest reader is current after 17 s instead of 21,
+in one run on a busy machine, `card_velocity` advanced no faster than its input for 20 s. For its first minute a server now weights by density alone. In `FeedCatchUpTest` the oldest reader is current after 17 s instead of 21,
 and a later one after 6 s instead of 4.
 
 ## Runs on an idle machine
 
 The command above at `--rate 800000` with 48 producers, `--warm-up 25 --duration 55`. Two clusters ran side by side on 16 cores each, of which they used 8 before the fault. All runs in the table were verified.
 
-| Version | Current after the restart, s | Rows evaluated in a zone until then, millions | Copies in the first 20 s | Copies in all |
+| Version | Current after the restart, s | Rows evaluated in a zone after 44 to 49 s, millions | Copies after about 20 s | Copies in all |
 |---|---|---|---|---|
-| `a2753676` | 42, 41 | 117, 122 | 95, 80 | 320, 271 |
+| `a2753676` | 42, 41 | 117, 127 | 95, 80 | 320, 271 |
 | The changes above | 41, 41 | 89, 80 | 0, 0 | 243, 197 |
-| And `Tier3InvokeNotifyFreqLog=8` | 40, 38 | 83, 86 | 0, 0 | 191, 188 |
-| And `Tier3DelayOn=1000` | 35, 49 | 87, over 95 | 0, 0 | 210, over 262 |
+| And `Tier3InvokeNotifyFreqLog=8` | 40, 38 | 85, 86 | 0, 0 | 191, 188 |
+| And `Tier3DelayOn=1000` | 35, 49 | 92, 95 | 0, 0 | 210, over 262 |
 
-A first round is omitted: the host withheld 14 to 35% of the CPU time, no version caught up under load, and two runs were ended before their verification.
+A first round is omitted: the host withheld 12 to 35% of the CPU time, no version caught up under load, and two runs were ended before their verification.
 
 **The changes remove work, but no gain in time is shown here**, because this size caught up before them too. They have not been timed separately on processes. The remaining copies begin when the light stages are current.
 
