@@ -83,7 +83,7 @@ On nine servers they took 460 in 29 s, and cold restores 150. The backlog is the
 |---|---|---|
 | 3.4, 4.3 | A controller founds the group, and leads | Two JVM starts in sequence, the journal's scan and Ratis. Half of the cores are idle |
 | 5.4 to 7.9 | The nodes join | The leader, whose cold loop is also an ingest node's |
-| 6 to 15 | Producers get acknowledgements | Not isolated. With separate controllers on one machine, all have one after 4 to 7 s |
+| 6 to 15 | Producers get acknowledgements | Not isolated. With separate controllers on one machine, all have one after 4 to 7 s. In the simulator, 18 ingest nodes that restart within 2.5 s give all one within that time, so no timer explains it |
 | 7 to about 18 | Restores | Cold code on saturated machines: 4 CPU-seconds for 35 MB |
 | 19 to 24 | The first output | The replay of the oldest checkpoint |
 
