@@ -30,19 +30,17 @@ final class ArchiveReplay {
    */
   private static final int MIN_EVENTS_PER_STEP = 1 << 16;
 
-  private record Events(long count, List<Delivery.Rows> rows) {}
-
-  /** The events of an object, or none, and a region that no later event is in. */
-  private record Read(
-      int source, int sizeBytes, CompletableFuture<Events> events, @Nullable SealMap closed) {}
-
-  private static final CompletableFuture<Events> NO_EVENTS =
-      CompletableFuture.completedFuture(new Events(0, List.of()));
+  /** An object, or none, and a region that no later event is in. */
+  private record Read(int source, @Nullable EntryObject object, @Nullable SealMap closed) {
+    int getSizeBytes() {
+      return object == null ? 0 : object.sizeBytes();
+    }
+  }
 
   private final Archive archive;
   private final List<ArchivedSource> sources;
   private final ParallelPipeline pipeline;
-  private final Executor evaluators;
+  private final EvaluationQueue evaluations;
   private final long maxPendingBytes;
   private final Queue<Read> pendingReads = new ArrayDeque<>();
   private final SortedMap<Integer, SealMap> closedRegions = new TreeMap<>();
@@ -56,12 +54,12 @@ final class ArchiveReplay {
       Archive archive,
       List<ArchivedSource> sources,
       ParallelPipeline pipeline,
-      Executor evaluators,
+      EvaluationQueue evaluations,
       long maxPendingBytes) {
     this.archive = archive;
     this.sources = sources;
     this.pipeline = pipeline;
-    this.evaluators = evaluators;
+    this.evaluations = evaluations;
     this.maxPendingBytes = maxPendingBytes;
   }
 
@@ -72,10 +70,11 @@ final class ArchiveReplay {
       SourceHistory.Increment increment = archived.removeIncrement();
       for (EntryObject object : increment.objects()) {
         if (archived.needsObject(object)) {
-          addRead(new Read(source, object.sizeBytes(), readEvents(source, object), null));
+          startRead(source, object);
+          addRead(new Read(source, object, null));
         }
       }
-      addRead(new Read(source, 0, NO_EVENTS, archived.convertRegion(increment.closed())));
+      addRead(new Read(source, null, archived.convertRegion(increment.closed())));
     }
     while (!pendingReads.isEmpty()) {
       applyRead(pendingReads.remove());
@@ -102,32 +101,26 @@ final class ArchiveReplay {
     return earliestSource;
   }
 
-  private CompletableFuture<Events> readEvents(int source, EntryObject object) {
-    return archive
-        .readEntries(object)
-        .thenApplyAsync(
-            entries -> {
-              List<byte[]> batches = sources.get(source).selectEvents(object, entries);
-              return new Events(
-                  batches.stream().mapToLong(EncodedBatch::readRowCount).sum(),
-                  pipeline.evaluateEvents(source, batches));
-            },
-            evaluators);
+  private void startRead(int source, EntryObject object) {
+    var entries = archive.readEntries(object);
+    evaluations.addObject(
+        () -> sources.get(source).selectEvents(object, entries.join()),
+        batches -> pipeline.evaluateEvents(source, batches));
   }
 
   private void addRead(Read read) {
     pendingReads.add(read);
-    pendingBytes += read.sizeBytes;
+    pendingBytes += read.getSizeBytes();
     while (pendingBytes > maxPendingBytes || pendingReads.size() > MAX_PENDING_READ_COUNT) {
       applyRead(pendingReads.remove());
     }
   }
 
   private void applyRead(Read read) {
-    pendingBytes -= read.sizeBytes;
-    Events events = read.events.join();
-    pipeline.addRows(events.rows);
-    eventCount += events.count;
+    pendingBytes -= read.getSizeBytes();
+    if (read.object != null) {
+      eventCount += evaluations.removeObject(pipeline::addRows);
+    }
     addRegion(read.source, read.closed);
     if (eventCount - eventCountAtStep >= MIN_EVENTS_PER_STEP) {
       closePendingRegions();

@@ -35,6 +35,7 @@ public final class Backtest {
   /** The pipeline takes up to three times its limit, and reading ahead the remainder. */
   private static final long PIPELINE_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
+  /** For the archived objects, and as much again for the rows that result from them. */
   private static final long READ_AHEAD_BYTES = Math.min(PIPELINE_MEMORY_BYTES / 4, 256 << 20);
 
   private final Archive archive;
@@ -85,9 +86,9 @@ public final class Backtest {
                     CallbackPolicy.DEFAULT_TIMEOUT,
                     skips,
                     files::appendBatch));
-        ExecutorService evaluators = Executors.newFixedThreadPool(THREAD_COUNT)) {
+        var evaluations = new EvaluationQueue(THREAD_COUNT, READ_AHEAD_BYTES)) {
       long eventCount =
-          new ArchiveReplay(archive, sources, pipeline, evaluators, READ_AHEAD_BYTES)
+          new ArchiveReplay(archive, sources, pipeline, evaluations, READ_AHEAD_BYTES)
               .replaySources();
       Map<String, Long> recordCounts = files.joinParts();
       progress.printf(

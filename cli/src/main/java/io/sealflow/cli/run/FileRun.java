@@ -162,7 +162,7 @@ public final class FileRun implements AutoCloseable {
         deployment.thenCompose(
             _ -> clients.get(clientIndex % clients.size()).openProducer(options));
     if (file != null) {
-      sender.sendFile(file, source, opening, bufferShare);
+      sender.sendFile(file, source, opening, fileCount);
     }
     try (Producer producer = opening.join()) {
       if (source.seal() != null) {

@@ -169,9 +169,9 @@ public final class InputSender {
   }
 
   /**
-   * Sends all records of a new producer, reading up to {@code readAheadCount} before it is open.
+   * Sends all records of a new producer, reading ahead before it is open. {@code fileCount} such calls share the memory for that.
    */
-  void sendFile(Path file, Source source, CompletableFuture<Producer> producer, int readAheadCount)
+  void sendFile(Path file, Source source, CompletableFuture<Producer> producer, int fileCount)
       throws IOException {
     String name = file.toString();
     CompletableFuture<RecordSender> sender =
@@ -182,7 +182,7 @@ public final class InputSender {
         InputFiles.openFile(file),
         RecordInput.getInputSchema(source),
         sender,
-        readAheadCount);
+        MAX_BUFFERED_BYTES / fileCount);
     finishSender(sender.join());
   }
 
@@ -228,13 +228,13 @@ public final class InputSender {
       InputStream input,
       InputSchema schema,
       CompletableFuture<RecordSender> sender,
-      int readAheadCount)
+      long readAheadBytes)
       throws IOException {
     ReadAheadBuffer buffer =
         new ReadAheadBuffer(
             sender.thenApply(
                 target -> target.andThen(rows -> addProgress(rows.batch().rowCount()))),
-            readAheadCount);
+            readAheadBytes);
     InputFormatException failure = null;
     try {
       RecordInput.readRecords(input, schema, buffer);

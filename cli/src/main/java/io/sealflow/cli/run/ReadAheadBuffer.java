@@ -11,23 +11,32 @@ import java.util.function.Consumer;
  * the JIT compiler finish with the parser.
  */
 final class ReadAheadBuffer implements Consumer<ParsedRows> {
-  private final CompletableFuture<? extends Consumer<ParsedRows>> target;
-  private final int maxRecordCount;
-  private final Queue<ParsedRows> batches = new ArrayDeque<>();
-  private long recordCount;
+  /** A rejection with the longest reason. */
+  private static final long REJECTION_BYTES = 1024;
 
-  ReadAheadBuffer(CompletableFuture<? extends Consumer<ParsedRows>> target, int maxRecordCount) {
+  private final CompletableFuture<? extends Consumer<ParsedRows>> target;
+  private final long maxBytes;
+  private final Queue<ParsedRows> batches = new ArrayDeque<>();
+  private long byteCount;
+
+  ReadAheadBuffer(CompletableFuture<? extends Consumer<ParsedRows>> target, long maxBytes) {
     this.target = target;
-    this.maxRecordCount = maxRecordCount;
+    this.maxBytes = maxBytes;
   }
 
   @Override
   public void accept(ParsedRows rows) {
     batches.add(rows);
-    recordCount += rows.lines().length + rows.rejections().size();
-    if (target.isDone() || recordCount >= maxRecordCount) {
+    byteCount += estimateBytes(rows);
+    if (target.isDone() || byteCount >= maxBytes) {
       flush();
     }
+  }
+
+  private static long estimateBytes(ParsedRows rows) {
+    return rows.getRetainedBytes()
+        + (long) Long.BYTES * rows.lines().length
+        + REJECTION_BYTES * (rows.rejections().size() + rows.surplusRows().size());
   }
 
   /** Waits for the target, and passes all records to it. */

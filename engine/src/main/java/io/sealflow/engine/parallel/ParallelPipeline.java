@@ -58,6 +58,9 @@ public final class ParallelPipeline implements AutoCloseable {
 
   private record Worker(ExecutorService thread, List<ShardRunner> runners) {}
 
+  /** The most events that {@link #evaluateEvents} joins, unless one batch has more. */
+  public static final int SPAN_ROW_COUNT = FeedRouter.SPAN_ROW_COUNT;
+
   /** A round of this size takes over 10 ms, so the barrier that ends it costs little. */
   private static final long MAX_ROUND_BYTES = 64 << 20;
 
