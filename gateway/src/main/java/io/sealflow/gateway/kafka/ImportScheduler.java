@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,12 +26,25 @@ final class ImportScheduler {
   /** A smaller round has no backlog behind it that would repay frequent polls. */
   private static final int MIN_READ_AHEAD_ROUND_RECORDS = 2000;
 
+  /** The records of all outstanding slices. With their parsed forms, they take about 4 times that. */
+  private static final long MAX_OUTSTANDING_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** A fetch that was in flight can arrive after its partition has been rewound. */
+  private static final Duration REWIND_PERIOD = Duration.ofSeconds(1);
+
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, PartitionImport> imports;
   private final PolledRecords polled;
+  private final long maxOutstandingBytes;
   private int roundRecordCount;
+  private long nextRewindNanos = System.nanoTime();
 
   ImportScheduler(Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports) {
+    this(reader, imports, MAX_OUTSTANDING_BYTES);
+  }
+
+  ImportScheduler(Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports, long maxOutstandingBytes) {
+    this.maxOutstandingBytes = maxOutstandingBytes;
     this.reader = reader;
     this.imports = imports;
     polled = new PolledRecords(reader);
@@ -45,7 +59,7 @@ final class ImportScheduler {
     List<TopicPartition> empty = findPartitions(PartitionImport::needsRecords);
     if (findPartitions(PartitionImport::canSendSlice).isEmpty()
         && empty.stream().noneMatch(polled::hasRecords)) {
-      polled.selectPartitions(empty);
+      polled.selectPartitions(empty, 0);
       Duration timeout = POLL_TIMEOUT;
       while (polled.pollRecords(timeout) && !polled.isFull()) {
         timeout = Duration.ZERO;
@@ -82,16 +96,48 @@ final class ImportScheduler {
   void sendSlices() throws InterruptedException, ExecutionException {
     List<PartitionImport> senders =
         imports.values().stream().filter(PartitionImport::canSendSlice).toList();
+    long maxSliceBytes = computeMaxSliceBytes(senders.size());
     // Parsing takes most of an import's time, and partitions share no state.
-    Runnable send = () -> senders.parallelStream().forEach(PartitionImport::sendSlice);
+    Runnable send = () -> senders.parallelStream().forEach(each -> each.sendSlice(maxSliceBytes));
     if (roundRecordCount < MIN_READ_AHEAD_ROUND_RECORDS) {
       send.run();
     } else {
-      polled.selectPartitions(findPartitions(each -> each.needsRecords() || each.canSendSlice()));
+      polled.selectPartitions(findPartitions(each -> each.needsRecords() || each.canSendSlice()),
+ senders.stream().mapToLong(each -> Math.max(0, each.getUnsentBytes() - maxSliceBytes)).sum());
       readAhead(ForkJoinPool.commonPool().submit(send), senders);
     }
     for (PartitionImport target : imports.values()) {
       target.collectOutcomes();
+    }
+    rewindBlockedPartitions();
+  }
+
+  /**
+   * A slice cannot be withdrawn, and any of them may block. So the senders share what is left of
+   * one half of the limit, and the other half guarantees each partition an equal part.
+   */
+  private long computeMaxSliceBytes(int senderCount) {
+    long halfBytes = maxOutstandingBytes / 2;
+    long unusedBytes = halfBytes - imports.values().stream().mapToLong(PartitionImport::getSliceBytes).sum();
+    return Math.max(
+        Math.ceilDiv(halfBytes, Math.max(1, imports.size())), unusedBytes / Math.max(1, senderCount));
+  }
+
+  /** A blocked partition keeps only its slice. Its later records stay in Kafka. */
+  private void rewindBlockedPartitions() {
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    boolean isDue = System.nanoTime() - nextRewindNanos >= 0;
+    imports.forEach(
+        (partition, target) -> {
+          if (target.isBlocked() && (isDue || target.getUnsentBytes() > 0 || polled.hasRecords(partition))) {
+            positions.put(partition, target.discardUnsentRecords());
+          }
+        });
+    if (!positions.isEmpty()) {
+      polled.rewindPartitions(positions);
+    }
+    if (isDue) {
+      nextRewindNanos = System.nanoTime() + REWIND_PERIOD.toNanos();
     }
   }
 

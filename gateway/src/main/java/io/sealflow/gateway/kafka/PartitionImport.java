@@ -40,6 +40,9 @@ final class PartitionImport {
   /** For this long, the other partitions wait for the outcomes of a slice. */
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The heap of a polled record without its key, value and headers. */
+  private static final int RECORD_OVERHEAD_BYTES = 160;
+
   private final Producer producer;
   private final String deadLetterTopic;
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
@@ -51,6 +54,8 @@ final class PartitionImport {
   private int sentCount;
   private int sliceRecordCount;
   private int finishedCount;
+  private long unsentBytes;
+  private long sliceBytes;
 
   /** The offsets without a record that polls have passed: the end of each range by its start. */
   private NavigableMap<Long, Long> offsetGaps = new TreeMap<>();
@@ -108,6 +113,7 @@ final class PartitionImport {
     records = polled;
     offsets = polled.stream().mapToLong(ConsumerRecord::offset).toArray();
     sentCount = 0;
+    unsentBytes = polled.stream().mapToLong(PartitionImport::getHeapBytes).sum();
     long expectedOffset = position.offset();
     for (long offset : offsets) {
       addOffsetGap(expectedOffset, offset);
@@ -194,11 +200,50 @@ final class PartitionImport {
     return new OffsetAndMetadata(last.offset() + 1, last.leaderEpoch(), "");
   }
 
-  void sendSlice() {
-    int sliceEnd = limitToRetries(findSliceEnd(offsets, sentCount));
-    for (var record : records.subList(sentCount, sliceEnd)) {
+  /** Returns whether the slice of an earlier round is still outstanding. */
+  boolean isBlocked() {
+    return sliceResult != null;
+  }
+
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Returns the size of the records of the outstanding slice. */
+  long getSliceBytes() {
+    return sliceBytes;
+  }
+
+  /** Returns the position from which the records must be polled again. */
+  OffsetAndMetadata discardUnsentRecords() {
+    if (hasUnsentRecords()) {
+      end = getSentPosition();
+      retainRecords(0, sentCount);
+      unsentBytes = 0;
+    }
+    return end;
+  }
+
+  private void retainRecords(int startIndex, int endIndex) {
+    records = new ArrayList<>(records.subList(startIndex, endIndex));
+    offsets = Arrays.copyOfRange(offsets, startIndex, endIndex);
+    sentCount -= startIndex;
+  }
+
+  private static long getHeapBytes(ConsumerRecord<byte[], byte[]> record) {
+    return PolledRecords.getRecordBytes(record) + RECORD_OVERHEAD_BYTES;
+  }
+
+  /** Ends the slice with the record that reaches {@code maxBytes}, which is positive. */
+  void sendSlice(long maxBytes) {
+    int maxSliceEnd = limitToRetries(findSliceEnd(offsets, sentCount));
+    int sliceEnd = sentCount;
+    while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes) {
+      var record = records.get(sliceEnd++);
+      sliceBytes += getHeapBytes(record);
       parser.parseValue(record.value(), record.offset());
     }
+    unsentBytes -= sliceBytes;
     sliceRecordCount = sliceEnd - sentCount;
     sentCount = sliceEnd;
     parser.flush();
@@ -256,6 +301,8 @@ final class PartitionImport {
     sliceDeadLetters.clear();
     finishedCount += sliceRecordCount;
     sliceRecordCount = 0;
+    sliceBytes = 0;
+    retainRecords(sentCount, records.size());
   }
 
   /** Returns how many records have got their outcome since the last call. */

@@ -44,12 +44,16 @@ final class PolledRecords {
     this.reader = reader;
   }
 
-  /** Restricts the following polls, and their limits, to {@code selected}. */
-  void selectPartitions(List<TopicPartition> selected) {
+  /**
+   * Restricts the following polls, and their limits, to {@code selected}.
+   *
+   * @param heldBytes the size of earlier records that count toward the limit
+   */
+  void selectPartitions(List<TopicPartition> selected, long heldBytes) {
     reader.pause(reader.assignment());
     reader.resume(selected.stream().filter(each -> !hasFullSlice(each)).toList());
     recordCount = selected.stream().mapToInt(each -> getPartition(each).records.size()).sum();
-    byteCount = selected.stream().mapToLong(each -> getPartition(each).byteCount).sum();
+    byteCount = heldBytes + selected.stream().mapToLong(each -> getPartition(each).byteCount).sum();
   }
 
   boolean isFull() {
@@ -86,6 +90,19 @@ final class PolledRecords {
     return Objects.requireNonNullElseGet(partitions.remove(partition), Partition::new);
   }
 
+  /**
+   * Discards all that has been read in the partitions of {@code positions}, and continues there.
+   * Kafka's consumer keeps the whole response with a paused partition's data until that partition
+   * is unassigned.
+   */
+  void rewindPartitions(Map<TopicPartition, OffsetAndMetadata> positions) {
+    List<TopicPartition> assigned = List.copyOf(reader.assignment());
+    reader.assign(assigned.stream().filter(each -> !positions.containsKey(each)).toList());
+    reader.assign(assigned);
+    positions.forEach(reader::seek);
+    partitions.keySet().removeAll(positions.keySet());
+  }
+
   /** One more poll of Kafka's default size could exceed a slice, and take a second round. */
   private boolean hasFullSlice(TopicPartition partition) {
     return getPartition(partition).records.size()
@@ -96,7 +113,7 @@ final class PolledRecords {
     return partitions.computeIfAbsent(partition, _ -> new Partition());
   }
 
-  private static long getRecordBytes(ConsumerRecord<byte[], byte[]> record) {
+  static long getRecordBytes(ConsumerRecord<byte[], byte[]> record) {
     long recordBytes = getLength(record.key()) + getLength(record.value());
     for (Header header : record.headers()) {
       recordBytes += getLength(header.value());

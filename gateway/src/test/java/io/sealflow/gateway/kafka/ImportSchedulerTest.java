@@ -54,7 +54,30 @@ class ImportSchedulerTest {
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final String VALID = formatEvent(0);
 
-  private final MockConsumer<byte[], byte[]> reader = new MockConsumer<>("none");
+  /** As Kafka's consumer, it returns records again after a seek. */
+  private static final class SeekableConsumer extends MockConsumer<byte[], byte[]> {
+    private final List<ConsumerRecord<byte[], byte[]>> storedRecords = new ArrayList<>();
+
+    SeekableConsumer() {
+      super("none");
+    }
+
+    @Override
+    public synchronized void addRecord(ConsumerRecord<byte[], byte[]> record) {
+      storedRecords.add(record);
+      super.addRecord(record);
+    }
+
+    @Override
+    public void seek(TopicPartition partition, OffsetAndMetadata position) {
+      super.seek(partition, position);
+      storedRecords.stream()
+          .filter(record -> record.partition() == partition.partition())
+          .forEach(super::addRecord);
+    }
+  }
+
+  private final MockConsumer<byte[], byte[]> reader = new SeekableConsumer();
   private final List<ProducerRecord<byte[], byte[]>> deadLetters = new ArrayList<>();
   private final CompletableFuture<Void> done = CompletableFuture.allOf();
   private final List<Long> sentSequences = new ArrayList<>();
@@ -189,6 +212,36 @@ class ImportSchedulerTest {
     assertThat(deadLetters).hasSize(1);
     runRound(scheduler);
     assertThat(blocked.getPosition().offset()).isEqualTo(4);
+  }
+
+  @Test
+  void blockedPartitionsHoldOnlyTheirSlicesAndContinueAfterThem() throws Exception {
+    CompletableFuture<Void> credit = new CompletableFuture<>();
+    PartitionImport blocked = createImport(credit, done);
+    PartitionImport lagging = createImport(done, done);
+    var imports = Map.of(BLOCKED, blocked, LAGGING, lagging);
+    createScheduler(imports);
+    ImportScheduler scheduler = new ImportScheduler(reader, imports, 20_000);
+    String value = VALID + " ".repeat(1000);
+    LongStream.range(0, 100).forEach(offset -> addRecord(BLOCKED, offset, value));
+
+    runRound(scheduler);
+
+    int sliceRecordCount = sentSequences.size();
+    assertThat(sliceRecordCount).isBetween(1, 10);
+    assertThat(reader.position(BLOCKED)).isEqualTo(sliceRecordCount);
+    assertThat(blocked.getPosition().offset()).isZero();
+
+    addRecord(LAGGING, 0, value);
+    completeRound(scheduler);
+    assertThat(lagging.getPosition().offset()).isEqualTo(1);
+    sentSequences.removeLast();
+
+    credit.complete(null);
+    while (blocked.getPosition().offset() < 100) {
+      runRound(scheduler);
+    }
+    assertThat(sentSequences).isEqualTo(LongStream.range(0, 100).boxed().toList());
   }
 
   @Test
