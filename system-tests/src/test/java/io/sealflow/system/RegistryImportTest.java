@@ -135,6 +135,7 @@ class RegistryImportTest {
           a: int64?, b: int64?, c: int64 | edition = "2023"; message M { int64 a = 1; int64 b = 2 [features.field_presence = IMPLICIT]; int64 c = 3; } | 1807 | [null, 0, 7]
           a: int64?, b: {type: int64, path: m.a} | edition = "2023"; option features = {field_presence: IMPLICIT}; message M { int64 a = 1; M m = 2 [features.message_encoding = DELIMITED]; } | 13080714 | [0, 7]
           a: {type: int64, path: m.4294967295, optional: true} | syntax = "proto3"; message M { map<uint32, int64> m = 1; } | 0a0808ffffffff0f1007 | [7]
+          a: {type: int64, path: m.k} | syntax = "proto3"; message M { map<string, int64> m = 1; } | 0a050a016b10030a050a016b1007 | [7]
           a: {type: int64, path: m.k} | syntax = "proto3"; package p; message M { repeated .p.M.MEntry m = 1; message MEntry { option map_entry = true; string key = 1; int64 value = 2; } } | 0a050a016b1007 | [7]
           a: int64 | syntax = "proto3"; import "card.proto"; message M { Card a = 1; } | `` | The imports [card.proto] are not among its references
           a: int64 | syntax = "proto3"; message M { | `` | cannot read the schema 1

@@ -1,19 +1,15 @@
 package io.sealflow.cli.backtest;
 
-import io.sealflow.engine.parallel.Delivery;
 import io.sealflow.engine.parallel.ParallelPipeline;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.EntryObject;
 import io.sealflow.protocol.archive.SourceHistory;
-import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -96,7 +96,9 @@ final class EvaluationQueue implements AutoCloseable {
       eventCount += rowCount;
       targetRowCount =
           Math.clamp(
-              maxBytes / SPAN_DIVISOR / Math.max(1, eventBytes), 1, ParallelPipeline.SPAN_ROW_COUNT);
+              maxBytes / SPAN_DIVISOR / Math.max(1, eventBytes),
+              1,
+              ParallelPipeline.SPAN_ROW_COUNT);
     }
     return eventCount;
   }

@@ -169,7 +169,8 @@ public final class InputSender {
   }
 
   /**
-   * Sends all records of a new producer, reading ahead before it is open. {@code fileCount} such calls share the memory for that.
+   * Sends all records of a new producer, reading ahead before it is open. {@code fileCount} such
+   * calls share the memory for that.
    */
   void sendFile(Path file, Source source, CompletableFuture<Producer> producer, int fileCount)
       throws IOException {

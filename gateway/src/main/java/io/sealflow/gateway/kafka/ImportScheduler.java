@@ -1,6 +1,5 @@
 package io.sealflow.gateway.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -26,7 +26,9 @@ final class ImportScheduler {
   /** A smaller round has no backlog behind it that would repay frequent polls. */
   private static final int MIN_READ_AHEAD_ROUND_RECORDS = 2000;
 
-  /** The records of all outstanding slices. With their parsed forms, they take about 4 times that. */
+  /**
+   * The records of all outstanding slices. With their parsed forms, they take about 4 times that.
+   */
   private static final long MAX_OUTSTANDING_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** A fetch that was in flight can arrive after its partition has been rewound. */
@@ -43,7 +45,10 @@ final class ImportScheduler {
     this(reader, imports, MAX_OUTSTANDING_BYTES);
   }
 
-  ImportScheduler(Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports, long maxOutstandingBytes) {
+  ImportScheduler(
+      Consumer<byte[], byte[]> reader,
+      Map<TopicPartition, PartitionImport> imports,
+      long maxOutstandingBytes) {
     this.maxOutstandingBytes = maxOutstandingBytes;
     this.reader = reader;
     this.imports = imports;
@@ -102,8 +107,11 @@ final class ImportScheduler {
     if (roundRecordCount < MIN_READ_AHEAD_ROUND_RECORDS) {
       send.run();
     } else {
-      polled.selectPartitions(findPartitions(each -> each.needsRecords() || each.canSendSlice()),
- senders.stream().mapToLong(each -> Math.max(0, each.getUnsentBytes() - maxSliceBytes)).sum());
+      polled.selectPartitions(
+          findPartitions(each -> each.needsRecords() || each.canSendSlice()),
+          senders.stream()
+              .mapToLong(each -> Math.max(0, each.getUnsentBytes() - maxSliceBytes))
+              .sum());
       readAhead(ForkJoinPool.commonPool().submit(send), senders);
     }
     for (PartitionImport target : imports.values()) {
@@ -118,9 +126,11 @@ final class ImportScheduler {
    */
   private long computeMaxSliceBytes(int senderCount) {
     long halfBytes = maxOutstandingBytes / 2;
-    long unusedBytes = halfBytes - imports.values().stream().mapToLong(PartitionImport::getSliceBytes).sum();
+    long unusedBytes =
+        halfBytes - imports.values().stream().mapToLong(PartitionImport::getSliceBytes).sum();
     return Math.max(
-        Math.ceilDiv(halfBytes, Math.max(1, imports.size())), unusedBytes / Math.max(1, senderCount));
+        Math.ceilDiv(halfBytes, Math.max(1, imports.size())),
+        unusedBytes / Math.max(1, senderCount));
   }
 
   /** A blocked partition keeps only its slice. Its later records stay in Kafka. */
@@ -129,7 +139,8 @@ final class ImportScheduler {
     boolean isDue = System.nanoTime() - nextRewindNanos >= 0;
     imports.forEach(
         (partition, target) -> {
-          if (target.isBlocked() && (isDue || target.getUnsentBytes() > 0 || polled.hasRecords(partition))) {
+          if (target.isBlocked()
+              && (isDue || target.getUnsentBytes() > 0 || polled.hasRecords(partition))) {
             positions.put(partition, target.discardUnsentRecords());
           }
         });

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -132,13 +134,18 @@ final class ProtobufTranscoder implements Transcoder {
       Message message, FieldDescriptor field, ValueTarget target, JsonGenerator json)
       throws IOException {
     if (field.isMapField()) {
-      json.writeStartObject();
+      // Of the entries with one key, Protobuf keeps the last.
+      Map<String, Message> entries = new LinkedHashMap<>();
       for (Object entry : (List<?>) message.getField(field)) {
-        String key = formatKey((Message) entry);
+        entries.put(formatKey((Message) entry), (Message) entry);
+      }
+      json.writeStartObject();
+      for (Map.Entry<String, Message> entry : entries.entrySet()) {
+        String key = entry.getKey();
         json.writeFieldName(key);
         writeValue(
             field.getMessageType().findFieldByNumber(2),
-            getField((Message) entry, 2),
+            getField(entry.getValue(), 2),
             target.getMember(key),
             json);
       }
