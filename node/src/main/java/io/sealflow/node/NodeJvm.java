@@ -56,7 +56,8 @@ public final class NodeJvm {
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000",
           "-XX:Tier0InvokeNotifyFreqLog=4",
-          "-XX:Tier3InvokeNotifyFreqLog=5",
+          // Each notification calls into the JVM (journal/power-loss-recovery.md).
+          "-XX:Tier3InvokeNotifyFreqLog=8",
           "-XX:Tier3InvocationThreshold=20",
           "-XX:Tier3MinInvocationThreshold=10",
           "-XX:Tier3CompileThreshold=500",
