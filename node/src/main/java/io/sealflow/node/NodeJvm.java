@@ -142,6 +142,8 @@ public final class NodeJvm {
         "-XX:MetaspaceSize=128m",
         // So would each 36 MiB of compiled code: for 0.6 to 0.9 s, and in all zones at once.
         "-XX:SweeperThreshold=80",
+        // Netty would record a stack trace for every 128th buffer.
+        "-Dio.netty.leakDetection.level=disabled",
         "-Xmx" + heapBytes,
         // HeapPrefaulter maps only committed pages. Those that are never used take no memory.
         "-Xms"
