@@ -18,3 +18,9 @@ There is now no floor while a delay or a resend is pending.
 The status and `explain` now name the wait. A joiner that comes later than that is still refused, with an error.
 
 **Test.** `JoinerAfterRestoreTest`, whose eight combinations failed before. `AutoSealAfterRestoreTest` and `RestoredPipelineTest` had assumed that a step follows within 5 and 2 s, and now wait for it.
+
+## An opening whose join the restore had lost never ended
+
+Found by the simulator (`--archive`, seed 22 at 8cfbd843). A producer joined just before the disks were lost, and then asked the restored cluster to open a log that had no producer there.
+With a `producer` credential the leader took itself for outdated and answered `UNAVAILABLE`, until the opening timed out. An opening now passes the check for lost sessions, as a roll does, and the client joins again.
+The test is `JoinerAfterRestoreTest.openingWhoseJoinTheRestoreHasLostJoinsAgain`.

@@ -6,6 +6,8 @@ import io.sealflow.client.AdminClient;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.protocol.wire.Principal;
+import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +91,36 @@ class JoinerAfterRestoreTest {
     }
 
     assertThat(isFirstHourClosed()).isTrue();
+  }
+
+  @Test
+  void openingWhoseJoinTheRestoreHasLostJoinsAgain() {
+    cluster.deployPipeline(HourlyTotalsJob.PIPELINE);
+    cluster.createBackup();
+    SimulatedClient process =
+        cluster.simulation.addClient(new Principal(Principal.Role.PRODUCER, "events/joiner"));
+    // The client gets the reply to its join, but its later calls are lost until the restore.
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter((sender, _, _) -> sender != process.getAddress() || !isJoinerMember());
+    var opening = cluster.nodes.connect(process).openProducer(ProducerOptions.of("events", "joiner"));
+    cluster.simulation.runFor(Duration.ofMillis(300));
+    assertThat(isJoinerMember()).isTrue();
+    assertThat(opening).isNotDone();
+
+    cluster.simulation.getNetwork().setFilter((sender, _, _) -> sender != process.getAddress());
+    cluster.restoreNodes();
+    assertThat(isJoinerMember()).isFalse();
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(opening).isCompleted();
+  }
+
+  private boolean isJoinerMember() {
+    return cluster.nodes.getMetadata().getProducers(0).stream()
+        .anyMatch(producer -> producer.name().equals("joiner"));
   }
 
   private boolean isFirstHourClosed() {

@@ -121,7 +121,11 @@ public final class LogCoordinator implements LogCloser {
     context.setCallHandler(
         AcceptLoss.class, (request, call) -> getLossTolerantLog(request.log()).acceptLoss(call));
     context.setCallHandler(LogRequests.DescribeLog.class, this::handleDescribe);
-    context.setCallHandler(LogRequests.OpenLog.class, this::handleOpen);
+    context.setCallHandler(
+        LogRequests.OpenLog.class,
+        (request, call) ->
+            LostSessions.runUnlessLost(
+                context, request.session(), call, () -> handleOpen(request, call)));
     context.setCallHandler(LogRequests.RollLog.class, this::handleRoll);
     context.setCallHandler(
         LogRequests.ReleaseLog.class,

@@ -5,6 +5,8 @@ import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException.Code;
+import io.sealflow.protocol.id.LogGroup;
+import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogRequests;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ArchiveRestore;
@@ -97,6 +99,8 @@ final class LostSessions {
   }
 
   private static boolean isKnown(LogRequests.Session session, ClusterMetadata metadata) {
-    return metadata.getWrittenLog(session.log()).version() >= session.segmentNumber();
+    LogId log = session.log();
+    return metadata.getWrittenLog(log).version() >= session.segmentNumber()
+        && (log.group().kind() != LogGroup.Kind.SOURCE || metadata.getProducer(log) != null);
   }
 }
