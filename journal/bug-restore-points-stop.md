@@ -41,4 +41,6 @@ Found by the simulator (`--archive`, seed 165, one of 80). At a full journal, re
 41 ticks in a row, although only truncation could free the journal. A skipped round now runs before the next capture. Test: `ArchiveFaultTest.truncationRunsBetweenConsecutiveCaptures`.
 
 **Not fixed: seed 7002429,** which looks alike, and which this did not change. Nothing is stuck there. Its journals hold about 800 KB, and space returns only after a checkpoint, its upload, a restore point and a truncation,
-every 2 to 5 s. That passes less than the producers offer, so the backlog of an earlier fault grows, and no current window closes within 60 s. The seed passes on later code, probably only because its schedule has changed.
+every 2 to 5 s. That passes less than the producers offer, so the backlog of an earlier fault grows, and no current window closes within 60 s. The seed passes on later code, probably only because its schedule has changed. It failed again at 6c7d3edb, and passed at d35c6258.
+
+Seed 7024 of `--lookups --event-time`, which fails in release 0.4.0, is no wrong answer either. With a memory budget of 32 KiB, one stage applies about one step a second while its checkpoints stay pending, so the replacement waits for its backlog. Why it is that slow was not isolated.

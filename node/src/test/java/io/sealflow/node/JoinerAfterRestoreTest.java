@@ -104,7 +104,8 @@ class JoinerAfterRestoreTest {
         .simulation
         .getNetwork()
         .setFilter((sender, _, _) -> sender != process.getAddress() || !isJoinerMember());
-    var opening = cluster.nodes.connect(process).openProducer(ProducerOptions.of("events", "joiner"));
+    var opening =
+        cluster.nodes.connect(process).openProducer(ProducerOptions.of("events", "joiner"));
     cluster.simulation.runFor(Duration.ofMillis(300));
     assertThat(isJoinerMember()).isTrue();
     assertThat(opening).isNotDone();

@@ -6,6 +6,7 @@ import io.sealflow.protocol.engine.Hashes;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.computed.ComputedLogMessages.RepairReply;
 import io.sealflow.worker.computed.ComputedLogMessages.Vote;
@@ -43,6 +44,10 @@ final class ComputedLog implements OutputLog {
   private final int decisionCount;
   private final LogRepair repair;
   private final boolean isOnOrderedCycle;
+
+  /** The end of the log at the latest restore from the archive, or 0. */
+  private final long restoredEndOffset;
+
   private final Map<Integer, PeerVotes> votesByPeer = new TreeMap<>();
 
   /** The entries that follow {@link #end}; null for a log that has ended. */
@@ -80,6 +85,8 @@ final class ComputedLog implements OutputLog {
     storedOffsetAtStart =
         Math.max(journal.getEndOffset(log), context.metadata().getTruncationOffset(log));
     repair = new LogRepair(context, journal, log);
+    ArchiveRestore restore = ArchiveRestore.findLatest(context.metadata());
+    restoredEndOffset = restore == null ? 0 : restore.getEndOffsets().getOrDefault(log, 0L);
     isOnOrderedCycle =
         context.getStage().mode().isOrdered()
             && Cycles.containsOutput(context.topology(), log.group());
@@ -130,7 +137,9 @@ final class ComputedLog implements OutputLog {
   public boolean loadSpilledOutput() {
     if (!hasQueuedEntries()
         || isStopped
-        || (journal.isFull(log, end.offset()) && (!isOnOrderedCycle || hasLargeUnsyncedSuffix()))) {
+        || (journal.isFull(log, end.offset())
+            && !canRestoreEntry()
+            && (!isOnOrderedCycle || hasLargeUnsyncedSuffix()))) {
       return false;
     }
     Objects.requireNonNull(spilled).removeOldest().forEach(this::appendEntry);
@@ -141,13 +150,23 @@ final class ComputedLog implements OutputLog {
   @Override
   public boolean hasCredit() {
     return journal.hasCredit(log, end.offset())
-        || ((isOnOrderedCycle || isRecomputing()) && !journal.isFull(log, end.offset()));
+        || ((isOnOrderedCycle || isRecomputing()) && !journal.isFull(log, end.offset()))
+        || canRestoreEntry();
+  }
+
+  /**
+   * A consumer whose cursor lies before the restored end opens only once it has compared that
+   * entry, and only its commit may be able to free the journal.
+   */
+  private boolean canRestoreEntry() {
+    return end.offset() < restoredEndOffset
+        && journal.hasReserve(Journal.ReserveUse.RECOVERY_OF_COMMITTED_ENTRIES);
   }
 
   /** A log on a cycle is truncated only after a checkpoint, which needs the end of the cut. */
   @Override
   public boolean hasReserve() {
-    return isOnOrderedCycle || !journal.isFull(log, end.offset());
+    return isOnOrderedCycle || !journal.isFull(log, end.offset()) || canRestoreEntry();
   }
 
   @Override
