@@ -6,8 +6,10 @@ import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.log.EntrySizes;
 import io.sealflow.protocol.log.LogMessages;
+import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
@@ -82,10 +84,15 @@ class ProducerOverloadTest {
   void logsRollBehindSaturatedLinksWithoutRecovery() {
     limitLinks();
     runLoad(Duration.ofSeconds(10));
+    pipeline.waitFor(pipeline.client.openConsumer(CopyPipeline.CONSUMER));
+    List<Long> epochs = listEpochs();
 
     simulation.getNodes().get(3).crash();
     runMeasuredLoad(Duration.ofSeconds(20));
 
+    assertThat(listEpochs()).hasSize(PRODUCER_COUNT).isEqualTo(epochs);
+    assertThat(pipeline.client.getMetadata().getWrittenLogs())
+        .noneMatch(log -> log.segments().getLast().getNodeIds().contains(3));
     assertThat(STEP.multipliedBy(maxStalledStepCount)).isLessThan(MAX_STALL);
     assertThat(retransmittedBytes).isZero();
   }
@@ -163,6 +170,13 @@ class ProducerOverloadTest {
                   load.savedEventCount += batchEventCount;
                   load.stalledStepCount = 0;
                 });
+  }
+
+  private List<Long> listEpochs() {
+    return pipeline.client.getMetadata().getWrittenLogs().stream()
+        .filter(log -> log.id().group().kind() == LogGroup.Kind.SOURCE)
+        .map(WrittenLog::epoch)
+        .toList();
   }
 
   private long countSavedEvents() {
