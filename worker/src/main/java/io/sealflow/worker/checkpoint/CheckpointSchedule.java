@@ -15,6 +15,9 @@ final class CheckpointSchedule {
   /** However urgent they are, a node spends at most 1/10 of its time on checkpoints. */
   private static final int MIN_COST_FACTOR = 10;
 
+  /** Unless space is short, a replica waits this many times as long as its last sync took. */
+  private static final int SYNC_IDLE_FACTOR = 8;
+
   private static final int MAX_INTERVAL_FACTOR = 6;
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
@@ -42,6 +45,7 @@ final class CheckpointSchedule {
   private final long intervalNanos;
   private long lastNanos;
   private long costNanos;
+  private long syncIdleNanos;
   private long fileBytes;
   private long lastReceivedBytes;
   private long currentReceivedBytes;
@@ -65,10 +69,24 @@ final class CheckpointSchedule {
     fileBytes = newFileBytes;
     lastNanos = loop.getMonotonicNanos();
     costNanos = durationNanos;
+    syncIdleNanos = 0;
     smallCheckpointCount = hasSmallInput(receivedBytes) ? smallCheckpointCount + 1 : 0;
     lastReceivedBytes = receivedBytes;
     // Replicas that write at different times neither share a disk's bandwidth nor pause together.
     jitter = loop.getRandom().nextDouble(0.75, 1.25);
+  }
+
+  /** Records that the files of the last checkpoint have become durable. */
+  void recordSync() {
+    syncIdleNanos =
+        Math.min(
+            (loop.getMonotonicNanos() - lastNanos) * SYNC_IDLE_FACTOR,
+            intervalNanos * MAX_INTERVAL_FACTOR);
+  }
+
+  /** Returns whether a checkpoint would take too much of a saturated disk from the journals. */
+  boolean isYieldingDisk() {
+    return loop.getMonotonicNanos() - lastNanos < syncIdleNanos;
   }
 
   /**

@@ -198,10 +198,12 @@ public final class Checkpointer {
     if (!server.isPinned()) {
       installCandidate();
     }
-    boolean isUrgent = isDiskShort || context.feeds().hasFullServer() || schedule.hasInputStopped();
+    boolean isSpaceShort = isDiskShort || context.feeds().hasFullServer();
+    boolean isUrgent = isSpaceShort || schedule.hasInputStopped();
     // A checkpoint that has just begun would delay the one at a barrier.
     boolean isScheduled =
         (isUrgent || !context.isSwitching())
+            && (isSpaceShort || !schedule.isYieldingDisk())
             && schedule.isDue(nodeCostNanos, receivedBytes, isUrgent);
     isDue =
         pendingNames.isEmpty()
@@ -431,7 +433,10 @@ public final class Checkpointer {
                   dependencies.createDependencies(context, written.frontier, written.outputs));
           store.syncFiles(
               unsyncedNames,
-              () -> durableCandidate = new Candidate(manifest, written.commitBarrier));
+              () -> {
+                schedule.recordSync();
+                durableCandidate = new Candidate(manifest, written.commitBarrier);
+              });
         });
   }
 }

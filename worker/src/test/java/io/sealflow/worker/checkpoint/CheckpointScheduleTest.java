@@ -34,6 +34,26 @@ class CheckpointScheduleTest {
         .isGreaterThanOrEqualTo(99);
   }
 
+  @Test
+  void slowSyncPostponesTheNextCheckpointUpToTheLongestInterval() {
+    assertThat(countYieldedSeconds(Duration.ofMillis(10))).isEqualTo(1);
+    assertThat(countYieldedSeconds(Duration.ofSeconds(2))).isEqualTo(14);
+    assertThat(countYieldedSeconds(Duration.ofSeconds(20))).isEqualTo(10);
+  }
+
+  private static int countYieldedSeconds(Duration syncDuration) {
+    Simulation simulation = new Simulation(1);
+    CheckpointSchedule schedule =
+        new CheckpointSchedule(simulation.addClient().getLoop(), Duration.ofSeconds(5));
+    simulation.runFor(syncDuration);
+    schedule.recordSync();
+    int secondCount = 0;
+    for (; schedule.isYieldingDisk(); secondCount++) {
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    return secondCount;
+  }
+
   private static int countCheckpoints(long fileBytes, IntToLongFunction inputBytesByTick) {
     Simulation simulation = new Simulation(1);
     CheckpointSchedule schedule =
