@@ -28,7 +28,7 @@ def check_journals(deployment):
     is_healthy = wait_until(lambda: deployment.run_command("cluster", "status").returncode == 0, TIMEOUT_SECONDS, 2)
     status = deployment.run_command("cluster", "status").stdout
     print(status)
-    if not is_healthy and ("is full" not in status or "'uncommitted'" not in status):
+    if not is_healthy and ("is full" not in status or "'uncommitted@" not in status):
         raise RuntimeError("the cluster is unhealthy for another reason than the subscription")
     return is_healthy
 
