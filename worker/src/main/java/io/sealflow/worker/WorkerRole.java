@@ -68,6 +68,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   private final NodeContext node;
   private final ClusterMetadata metadata;
+  private final Feeds feeds;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Disk shardsDirectory;
   private final WorkerResources resources;
@@ -93,6 +94,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       Executor backgroundExecutor) {
     this.node = node;
     this.metadata = metadata;
+    this.feeds = feeds;
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
@@ -199,6 +201,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public List<ShardStatus> getShardStatuses() {
     return shards.getStatuses();
+  }
+
+  @Override
+  public void onProgressQuery() {
+    feeds.suspendDeferrals();
   }
 
   @Override

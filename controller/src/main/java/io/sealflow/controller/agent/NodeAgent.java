@@ -327,6 +327,9 @@ public final class NodeAgent {
   }
 
   private void handleStatusQuery(Peer peer, GetNodeStatus query) {
+    if (!query.includesActivity()) {
+      shardReporter.onProgressQuery();
+    }
     peer.send(
         new NodeStatus(
             query.queryId(),

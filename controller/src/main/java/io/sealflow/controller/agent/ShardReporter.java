@@ -26,6 +26,10 @@ final class ShardReporter {
     nextRepeatNanos = loop.getMonotonicNanos();
   }
 
+  void onProgressQuery() {
+    source.onProgressQuery();
+  }
+
   List<ShardStatus> getShardStatuses() {
     return source.getShardStatuses();
   }

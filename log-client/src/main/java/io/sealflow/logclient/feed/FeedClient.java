@@ -44,6 +44,8 @@ public final class FeedClient implements Feeds {
   /** Well below the timeout after which a server drops the streams of a silent reader. */
   private static final long MAX_ROUND_MILLIS = 3_000;
 
+  private static final int SUSPENSION_TICKS = 13;
+
   private static final int SUBSCRIPTION_WINDOW_BYTES = 4 << 20;
 
   private final EventLoop loop;
@@ -62,6 +64,7 @@ public final class FeedClient implements Feeds {
   private long nextId;
   private int roundTicks = 1;
   private int ticksSinceRound;
+  private int remainingSuspensionTicks;
   private int serverCount;
   private long roundCount;
   private boolean isFlushScheduled;
@@ -247,7 +250,22 @@ public final class FeedClient implements Feeds {
     }
   }
 
+  @Override
+  public void suspendDeferrals() {
+    remainingSuspensionTicks = SUSPENSION_TICKS;
+    for (RoutedReader reader : List.copyOf(readers.values())) {
+      if (reader.getNotifier().isDeferring()) {
+        reader.getNotifier().notifyOwner();
+      }
+    }
+  }
+
+  boolean allowsDeferrals() {
+    return remainingSuspensionTicks == 0;
+  }
+
   private void onTick() {
+    remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
     serverCount = 0;
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {

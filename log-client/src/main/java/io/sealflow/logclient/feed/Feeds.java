@@ -85,6 +85,9 @@ public interface Feeds {
   /** Returns the cuts of {@code cutLog} on which received outputs depend, or null. */
   @Nullable LogDependency getReceivedCuts(LogId cutLog);
 
+  /** Lets no reader {@link FeedReader#deferNotifications defer} a notification for a second. */
+  void suspendDeferrals();
+
   /** An open read with a listener. */
   interface Subscription {
     /** While paused, the listener is not called, and the servers stop when their credit is used. */

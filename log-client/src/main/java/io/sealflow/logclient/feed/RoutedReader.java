@@ -241,7 +241,10 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
    * Returns whether the next chunk is neither awaited nor behind chunks that the owner knows of.
    */
   boolean mayDeferArrival() {
-    return readsAhead && rangeEnds.isEmpty() && (notifier.isDeferring() || !hasChunk());
+    return readsAhead
+        && client.allowsDeferrals()
+        && rangeEnds.isEmpty()
+        && (notifier.isDeferring() || !hasChunk());
   }
 
   ArrivalNotifier getNotifier() {

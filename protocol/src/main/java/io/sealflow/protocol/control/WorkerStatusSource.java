@@ -6,6 +6,11 @@ import java.util.List;
 public interface WorkerStatusSource {
   List<ShardStatus> getShardStatuses();
 
+  /**
+   * Reports that a client waits until the shards have processed their input, and will ask again.
+   */
+  default void onProgressQuery() {}
+
   default List<ActivityRequests.ComponentState> getComponentStates(boolean includesKeys) {
     return List.of();
   }
