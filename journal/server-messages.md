@@ -66,7 +66,7 @@ The segments fell by 15%. The median of the cores fell by 5%, which is within th
 | With rare polls, a current reader lagged 0.17 s instead of 0.11 s while others caught up. Wrong guess: its credit returned late | Suspected: the new readers learned late that they lagged, and so left the server late | A stream is polled in each round during its first 1.3 s, and while its server has a backlog |
 | With the reports, 7 of 8 seeds stayed on a server at 5% of its speed for 4 to 20 s | A reader that returned to it believed its first, late status, and began no measurement | A status expires after 400 ms, and the server of a new or recently steady stream is always measured |
 
-After that, 5 of 24 seeds still lag 8 to 15 s, as many as without these changes. A server that answers at about the readers' timeout is left and returned to in turn, and each move restarts the measurement. Readers have since begun to avoid such a server.
+After that, 5 of 24 seeds still lag 8 to 15 s, as many as without these changes. A server that answers at about the readers' timeout is left and returned to in turn, and each move restarts the measurement. Readers have since begun to [avoid such a server](bug-flapping-slow-server.md).
 
 ## What stands in the way
 
@@ -82,6 +82,9 @@ After that, 5 of 24 seeds still lag 8 to 15 s, as many as without these changes.
 | One connection for each pair of processes | Few: a frame of chunks has about 60 KB at the full rate | Each frame would wake a second thread |
 | Idle streams skip their servers' and readers' ticks | 0.3 cores | |
 
-The largest lever is fewer streams: 18 feeds of the card events have twelve shards each, although seven of them carry almost no rows.
+The largest lever is fewer streams: 17 feeds of the card events have twelve shards each, although six of them carry almost no rows.
 
 **Wrong guess:** a run at a quarter of the rate, merchants and cards showed 5,700 frames/s for `ARRIVAL` appends, which suggested batching them. That scaling multiplies the alerts; the full workload has 27 a second.
+
+`CatchUpTest.addedIngestNodesEvaluateTheBacklogOfOverloadedOnes` failed at two commits in between, and is sensitive to any change of timing. With seeds 1 to 3, its `ORDER` case delivers 357, 302 and 271
+thousand events/s, and 295, 402 and 190 with the rare polls and probes switched off. It requires 307, with seed 1.
