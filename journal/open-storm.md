@@ -2,7 +2,7 @@
 
 ## Problem
 
-When 5,000 producers opened on six cores, outputs were 9 to 11 s late. The cluster had 15 node processes, and one process held eight clients.
+When 5,000 producers opened on six cores, outputs were 8 to 11 s late. The cluster had 15 node processes, and one process held eight clients.
 
 | CPU-seconds in the first 10 s | | Largest part |
 |---|---|---|
@@ -22,13 +22,13 @@ Single runs on a shared machine, unless several figures are given.
 
 | Option | Peak lateness | Decision |
 |---|---|---|
-| None | 10.9, 11.6, 9.1 s | |
+| None | 9.1, 8.4, 10.6 s | |
 | C2's threads at nice 10 | 14 s, and producers expired | Rejected. Each process has its own scheduling group, so a thread's priority does not reach other processes |
 | No C2 | 6.7 s | Rejected: it slows the data path for ever |
-| **A permit lasts until a replica has heard the writer, and late openings remove permits** | 2.7, 2.7 s | Chosen |
+| **A permit lasts until a replica has heard the writer, and late openings remove permits** | 2.7, 3.3, 2.9 s, alternating with the first row | Chosen |
 
 The time from the join to the reported contact includes the queues of the client, the controllers and the ingest nodes, whichever is slow.
-There are 128 permits at first, 512 at most and 64 at least. The last producer now opened after 14 to 16 s, against 8 to 14 s.
+There are 128 permits at first, 512 at most and 64 at least. The last producer now opened after 16 to 17 s, against 11 s.
 In a quiet cluster, the 129th simultaneous producer waits for one report, up to 0.3 s.
 
 ## Three amplifiers

@@ -42,6 +42,29 @@ A stream that opens below the offsets of the last releasing step now starts a pa
 
 The rest is the reader's tick of 80 ms before it follows the roll, and the server's of 40 ms.
 
+## The second run on 500 machines
+
+One verified run at `8cfbd843`, which also had the [fix of the relays](bug-metadata-relay-livelock.md) and [fewer moves of shards](bug-slow-replica-move-storm.md). No producer expired, and every node's metadata was current.
+
+| | `6c7d3edb` | `8cfbd843` |
+|---|---|---|
+| Logs that an ingest node held after 89 s: median, most | 48, 86 | 27, 42 |
+| The leader: MB/s sent, and busy share of its loop | 28 to 37, 75% | 5 to 6, 33% |
+| Seal to delivery | Over 100 s | p50 3.3 s, p99 17.6 s: **missed** |
+
+Who was last, from each shard's last record of a window:
+
+| Windows | First, median and last shard | Cause |
+|---|---|---|
+| Second 50 | 0.8, 1.0, 1.6 s | |
+| Seconds 60 to 90 | 2.9 to 9.1, 3.7 to 10.4, 4.5 to 18.6 s | Even the first shard was late, so the step was. One of the 16 producer machines lost half its CPU to its host, and had 4 to 8% idle time once the rate was full. Only its acknowledgements stalled, for 4.3 s when the measurement began. A step needs every producer's mark. The marks themselves were not traced |
+| Seconds 130 to 160 | 0.6 to 3.2, 1.1 to 3.9, 11.6 to 22.4 s | A few shards stayed behind after that backlog. The last, shard 0, and most often the next, shard 16, had just had a replica moved |
+
+A single shard that is behind needs every server of its zone to evaluate all rows again for its 75th of them, after the current readers. So it probably gains only what the busiest server can spare, and those had under 10% idle time while its worker had 60%. No run has isolated that.
+
+After the loss of five ingest nodes, one node held 165 logs and copied 31,000 entries. Its host withheld 60% of its core, so the balancer had left it the fewest logs, and it was therefore chosen for every closed segment.
+Closed segments now follow their log's last segment, and a relieved node counts as overloaded for two minutes. `LogPlacementTest` has both cases. The segments of closed logs still go to one node.
+
 ## Not built
 
 | Option | Expected effect | Why not |
@@ -50,4 +73,4 @@ The rest is the reader's tick of 80 ms before it follows the roll, and the serve
 | Relays that hold no logs | No relay would be saturated by both | The tree would depend on the placement |
 | TLS handshakes of the controllers on other threads | One takes 1 to 1.4 ms of the leader's loop | 1,000 connections within 3.4 s caused no election on one machine |
 
-None of these changes has been measured by itself on separate machines.
+No change has been measured by itself on separate machines.

@@ -226,6 +226,7 @@ final class LogBalancer {
           && targetLoad <= sourceLoad
           && planRationedMove(traffic.log(), source.node, target.node)) {
         movedBytes += bytes;
+        selector.recordRelief(source.node.spec().id());
         source.load = sourceLoad;
         target.load = targetLoad;
         settledNanos.put(source.node.spec().id(), settledAtNanos);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.controller.leader.NodeOutages;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.WrittenLog;
@@ -33,6 +34,10 @@ final class ReplicaSelector {
   /** The interval over which the load of an ingest node is measured. */
   static final Duration LOAD_WINDOW = Duration.ofSeconds(10);
 
+  /** For this long after it has lost logs for its load, a node still counts as overloaded. */
+  private static final Duration RELIEF_PERIOD = Duration.ofMinutes(2);
+
+  private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final NodeOutages outages;
   private final NodeLoads loads;
@@ -40,6 +45,7 @@ final class ReplicaSelector {
   /** By log, the nodes of its open segment, including one that is being committed. */
   private final Map<LogId, List<Integer>> assignments = new LinkedHashMap<>();
 
+  private final Map<Integer, Long> reliefEndNanos = new HashMap<>();
   private final NodeRanking ranking = new NodeRanking();
   private List<NodeRecord> ingestNodes = List.of();
   private int processCount;
@@ -48,6 +54,7 @@ final class ReplicaSelector {
   private long nodeChangeVersion;
 
   ReplicaSelector(LeaderContext context) {
+    loop = context.getLoop();
     metadata = context.getMetadata();
     outages = context.getOutages();
     loads = context.getLoads();
@@ -78,7 +85,8 @@ final class ReplicaSelector {
             .put(node.spec().id(), loads.getIngestLoad(node.spec().id(), LOAD_WINDOW));
       }
     }
-    Set<Integer> nodeIds = new HashSet<>();
+    reliefEndNanos.values().removeIf(endNanos -> endNanos <= loop.getMonotonicNanos());
+    Set<Integer> nodeIds = new HashSet<>(reliefEndNanos.keySet());
     for (Map<Integer, Double> zoneLoads : loadsByZone.values()) {
       double medianLoad =
           zoneLoads.values().stream().sorted().toList().get((zoneLoads.size() - 1) / 2);
@@ -87,6 +95,11 @@ final class ReplicaSelector {
       nodeIds.addAll(zoneLoads.keySet());
     }
     return nodeIds;
+  }
+
+  /** Records that a node loses logs for its load. It then has the fewest, and is still slow. */
+  void recordRelief(int nodeId) {
+    reliefEndNanos.put(nodeId, loop.getMonotonicNanos() + RELIEF_PERIOD.toNanos());
   }
 
   /** Returns a number that changes with {@link #refreshNodes}. */
@@ -150,11 +163,17 @@ final class ReplicaSelector {
         : selectReplicas(segment.getNodeIds(), avoidedNodes);
   }
 
-  /** Returns an available node to add to {@code keptNodes}, or null if there is none. */
-  @Nullable Replica selectAdditionalReplica(Collection<Integer> keptNodes) {
+  /**
+   * Returns an available node to add to {@code keptNodes}, or null if there is none.
+   *
+   * @param preferredNodes those of the log's last segment. Closed segments do not count toward a
+   *     node's load, so all would otherwise go to the same node
+   */
+  @Nullable Replica selectAdditionalReplica(
+      Collection<Integer> keptNodes, Collection<Integer> preferredNodes) {
     // A segment that has lost two replicas waits for no zone.
     boolean canWait = keptNodes.size() >= REPLICA_COUNT - 1;
-    NodeRecord node = selectNode(keptNodes, List.of(), List.of(), canWait);
+    NodeRecord node = selectNode(keptNodes, preferredNodes, List.of(), canWait);
     return node != null && node.isEligibleFor(NodeRole.INGEST)
         ? getReplica(node.spec().id())
         : null;

@@ -151,7 +151,9 @@ final class SegmentMover {
     int zoneCount = Math.min(REPLICA_COUNT, selector.countZones(stayingNodes));
     boolean lacksCopy = selector.countProcesses(stayingNodes) < REPLICA_COUNT;
     Replica added =
-        zoneCount < REPLICA_COUNT ? selector.selectAdditionalReplica(stayingNodes) : null;
+        zoneCount < REPLICA_COUNT
+            ? selector.selectAdditionalReplica(stayingNodes, log.segments().getLast().getNodeIds())
+            : null;
     if (added != null
         && (lacksCopy
             || selector.countZones(

@@ -188,6 +188,33 @@ class LogPlacementTest {
   }
 
   @Test
+  void spreadsTheClosedSegmentsOfALostNodeLikeItsLogs() {
+    cluster.simulation.getNode(0).crash();
+    cluster.runFor(40_000);
+
+    assertThat(FIRST_ZONE)
+        .extracting(
+            nodeId ->
+                getSegments().stream()
+                    .filter(segment -> segment.hasEnd() && segment.indexOfNode(nodeId) >= 0)
+                    .count())
+        .containsExactly(0L, 2L, 2L);
+  }
+
+  @Test
+  void givesTheLogsOfALostNodeToNoNodeThatWasJustRelieved() {
+    cluster.busyShare = nodeId -> countOpenSegments(nodeId) * (nodeId == 0 ? 0.26 : 0.05);
+    cluster.runFor(60_000);
+    assertThat(countOpenSegments(0)).isLessThanOrEqualTo(2);
+    int relievedCount = countOpenSegments(0);
+
+    cluster.simulation.getNode(3).crash();
+    cluster.runFor(5000);
+
+    assertThat(countOpenSegments(6)).isEqualTo(12 - relievedCount);
+  }
+
+  @Test
   void aWideZoneRelievesOnlyItsBusiestNodesAndRationsTheMoves() {
     int nodeCount = 3 * 32;
     int busyNodeCount = 3 * 12;
