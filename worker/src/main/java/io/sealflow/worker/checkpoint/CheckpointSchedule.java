@@ -22,16 +22,17 @@ final class CheckpointSchedule {
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
 
-  /** A large state file is written again once the input is this many times its size. */
-  private static final int INPUT_BYTES_PER_FILE_BYTE = 8;
+  /** A checkpoint is worth its disk traffic once the input since the last is this many times that. */
+  private static final int INPUT_BYTES_PER_WRITTEN_BYTE = 8;
 
-  private static final long LARGE_FILE_BYTES = 256 << 10;
+  /** What the four syncs of a checkpoint write besides its state file, with the file system's part. */
+  private static final long SYNC_OVERHEAD_BYTES = 64 << 10;
 
   /**
-   * A large state file waits for that input for at most this many intervals, because a recovery
+   * A checkpoint waits for that input for at most this many intervals, because a recovery
    * replays it. journal/disk-writes.md has the bytes that a greater factor would save.
    */
-  private static final int MAX_LARGE_FILE_FACTOR = 2;
+  private static final int MAX_INPUT_WAIT_FACTOR = 2;
 
   /** After this many checkpoints with less input each, the input counts as sparse. */
   private static final int MIN_SMALL_CHECKPOINT_COUNT = 4;
@@ -46,7 +47,10 @@ final class CheckpointSchedule {
   private long lastNanos;
   private long costNanos;
   private long syncIdleNanos;
+
+  /** The size of the last state file; 0 before the first of this run, which may end a rebuild. */
   private long fileBytes;
+
   private long lastReceivedBytes;
   private long currentReceivedBytes;
   private long lastInputNanos;
@@ -109,8 +113,9 @@ final class CheckpointSchedule {
   }
 
   private long getMinIntervalNanos(long inputBytes) {
-    if (fileBytes >= LARGE_FILE_BYTES && inputBytes < fileBytes * INPUT_BYTES_PER_FILE_BYTE) {
-      return intervalNanos * MAX_LARGE_FILE_FACTOR;
+    if (fileBytes > 0
+        && inputBytes < (fileBytes + SYNC_OVERHEAD_BYTES) * INPUT_BYTES_PER_WRITTEN_BYTE) {
+      return intervalNanos * MAX_INPUT_WAIT_FACTOR;
     }
     return inputBytes >= URGENT_INPUT_BYTES
         ? intervalNanos / URGENT_INTERVAL_DIVISOR

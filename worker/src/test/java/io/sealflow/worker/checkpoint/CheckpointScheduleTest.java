@@ -18,13 +18,13 @@ class CheckpointScheduleTest {
   }
 
   @Test
-  void smallFileKeepsTheInterval() {
-    assertThat(countCheckpoints(100 << 10, _ -> 1 << 10)).isBetween(36, 44);
+  void smallInputIsNotWorthTheSyncsOfEachInterval() {
+    assertThat(countCheckpoints(1000, _ -> 1 << 10)).isBetween(18, 22);
   }
 
   @Test
   void inputThatArrivesOnceASecondHasNotStopped() {
-    assertThat(countCheckpoints(1000, tick -> tick % TICKS_PER_SECOND == 0 ? 100 << 10 : 0))
+    assertThat(countCheckpoints(1000, tick -> tick % TICKS_PER_SECOND == 0 ? 200 << 10 : 0))
         .isBetween(36, 44);
   }
 
