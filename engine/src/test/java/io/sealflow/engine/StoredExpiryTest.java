@@ -96,6 +96,47 @@ public class StoredExpiryTest {
     assertThat(test.pipeline.getPartitionCount()).isLessThan(8L * PERIOD_SECONDS * KEYS_PER_SECOND);
   }
 
+  /** The expired keys are too few to cause a merge by their number or their size. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "deduplicate, input: events, by: [key], ttl: 24h",
+        "aggregate, input: events, by: [key], emit: running, compute: {n: max(value)}, ttl: 24h"
+      })
+  void fewExpiredKeysLeaveTheDiskWithinHalfTheTimeout(String definition) {
+    String text = "components: {result: {type: %s}}\nsinks: [result]".formatted(definition);
+    PipelineFixture test = new PipelineFixture(text, Map.of("shards", "1"), LIMIT_BYTES);
+    appendKeys(test, 0, 0, 4000);
+    appendKeys(test, 22, 4000, 24_000);
+    advanceToHour(test, 23);
+    long diskBytesBeforeExpiry = test.pipeline.getStateStatistics().diskBytes();
+
+    for (int hour = 24; hour <= 36; hour++) {
+      advanceToHour(test, hour);
+    }
+
+    // The aggregate has a second table. A table's only file has neither tombstones nor old
+    // versions.
+    assertThat(test.pipeline.getSpillFiles()).hasSize(definition.startsWith("aggregate") ? 2 : 1);
+    assertThat(test.pipeline.getPartitionCount()).isEqualTo(20_000);
+    assertThat(test.pipeline.getStateStatistics().diskBytes()).isLessThan(diskBytesBeforeExpiry);
+  }
+
+  private static void appendKeys(PipelineFixture test, int hour, long fromKey, long toKey) {
+    for (long firstKey = fromKey; firstKey < toKey; firstKey += KEYS_PER_SECOND) {
+      test.append(
+          "events",
+          LongStream.range(firstKey, firstKey + KEYS_PER_SECOND)
+              .flatMap(key -> LongStream.of(hour * PipelineFixture.HOUR, key * 7919, key))
+              .toArray());
+    }
+  }
+
+  private static void advanceToHour(PipelineFixture test, int hour) {
+    test.pipeline.seal("events", SealMap.ofAllKeys(hour * PipelineFixture.HOUR));
+    test.pipeline.drain();
+  }
+
   /** One key in 50 has two events. */
   private static void appendNewKeys(PipelineFixture test, long second) {
     test.append(

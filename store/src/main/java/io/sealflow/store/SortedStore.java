@@ -53,6 +53,10 @@ public final class SortedStore implements AutoCloseable {
   /** A long compaction keeps its input runs to its end, so only an owner that adds runs pauses. */
   private boolean hasWrittenDuringMerge;
 
+  // A purge writes the buffer, and then merges all runs.
+  private boolean isPurgeFlushDue;
+  private boolean isPurgeMergeDue;
+
   private long bufferBytes;
   private int maxBufferedValueBytes;
   private long expiredTime = Entry.DELETED;
@@ -240,20 +244,33 @@ public final class SortedStore implements AutoCloseable {
   }
 
   /**
+   * Makes {@link #compactSlice} merge all runs, so that the entries that are deleted by now leave
+   * the disk. Tombstones are small, so they would cause no merge by their size.
+   */
+  public void requestPurge() {
+    isPurgeFlushDue = true;
+  }
+
+  /**
    * Takes over the files that the executors have finished, and starts to merge the next one.
    * Returns false if it has done neither: no merge is due, one runs, or the disk has no space.
    */
   public boolean compactSlice() {
     long startCount = modificationCount;
+    if (isPurgeFlushDue && directory.hasSpaceForCompaction(bufferBytes)) {
+      isPurgeFlushDue = false;
+      flushBuffer();
+      isPurgeMergeDue = true;
+    }
     installWrites(false);
     if (isMerging()) {
       return modificationCount != startCount;
     }
     finishMerge();
     hasWrittenDuringMerge = false;
-    int firstInput =
-        CompactionPolicy.findFirstInput(
-            runs, compactions.isEmpty() ? 0 : runs.indexOf(compactions.getLast().getOutput()) + 1);
+    int firstIdleIndex =
+        compactions.isEmpty() ? 0 : runs.indexOf(compactions.getLast().getOutput()) + 1;
+    int firstInput = tryStartPurge() ? 0 : CompactionPolicy.findFirstInput(runs, firstIdleIndex);
     if (firstInput < runs.size()) {
       List<Run> inputs = List.copyOf(runs.subList(firstInput, runs.size()));
       compactions.add(new Compaction(directory, inputs, hashOffset, firstInput == 0));
@@ -261,6 +278,15 @@ public final class SortedStore implements AutoCloseable {
     }
     return (!compactions.isEmpty() && compactions.getLast().startFile(expiredTime))
         || modificationCount != startCount;
+  }
+
+  /** Returns whether all runs are to be merged now, which needs every tombstone in one of them. */
+  private boolean tryStartPurge() {
+    if (!isPurgeMergeDue || !compactions.isEmpty() || !pendingWrites.isEmpty()) {
+      return false;
+    }
+    isPurgeMergeDue = false;
+    return runs.size() > 1;
   }
 
   /** As {@link #compactSlice}, but replaces files only while there are many runs. */

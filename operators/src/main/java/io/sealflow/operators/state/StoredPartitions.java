@@ -56,6 +56,9 @@ final class StoredPartitions {
    */
   long maxFirstWord = Long.MIN_VALUE;
 
+  /** The size of the entries that scans have deleted since the last purge of a sweep. */
+  long deletedBytes;
+
   /** The heap of the table's {@link TimedKeyQueue}s. */
   long queueBytes;
 

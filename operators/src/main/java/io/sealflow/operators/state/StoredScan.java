@@ -119,6 +119,7 @@ final class StoredScan {
         }
       } else {
         stored.deleteEntry(window, key);
+        stored.deletedBytes += key.length + chunk.values().get(rows[index]).length;
         table.countUncached(window, -1);
       }
     }

@@ -11,6 +11,12 @@ import java.util.function.Supplier;
  * Visits the partitions of a table in rounds, each time a share of them, to free what has expired.
  */
 public final class TableSweep {
+  /** A round is followed by a purge once one part in this many of the table's files is deleted. */
+  private static final int PURGED_PART_DIVISOR = 4;
+
+  /** The rounded shares of a round can add up to less than 1. */
+  private static final double MIN_ROUND_END = 1 - 1e-9;
+
   private final PartitionTable table;
 
   /** The fraction of the slots that the current round has visited. */
@@ -18,6 +24,19 @@ public final class TableSweep {
 
   public TableSweep(PartitionTable table) {
     this.table = table;
+  }
+
+  /** Returns whether some of the table is on disk. */
+  public boolean hasFiles() {
+    return table.hasFiles();
+  }
+
+  /** Makes all that has been freed leave the disk soon, by a merge of all the table's files. */
+  public void purgeFiles() {
+    if (table.hasFiles()) {
+      table.getStoredPartitions().deletedBytes = 0;
+      table.getStoredPartitions().entries.requestPurge();
+    }
   }
 
   /** Continues the current round at {@code fraction} of the slots, which is less than 1. */
@@ -52,9 +71,18 @@ public final class TableSweep {
         // An eviction would let a complete round miss partitions.
         table.setPinned(share >= 1 && to < 1);
         position = to % 1;
+        if (to >= MIN_ROUND_END && hasManyDeletedBytes()) {
+          purgeFiles();
+        }
         remaining -= to == 1 ? 1 - from : sliceShare;
         return remaining <= 0 || (to == 1 && share >= 1);
       }
     };
+  }
+
+  private boolean hasManyDeletedBytes() {
+    return table.hasFiles()
+        && table.getStoredPartitions().deletedBytes
+            > table.getStoredPartitions().entries.getDiskBytes() / PURGED_PART_DIVISOR;
   }
 }

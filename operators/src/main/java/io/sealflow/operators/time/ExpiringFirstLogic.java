@@ -33,6 +33,7 @@ public final class ExpiringFirstLogic implements OperatorLogic {
     activity = new KeyActivity(layout, times.convertMillis(signature.ttlMillis()));
     table = context.createTable(layout, null);
     sweep = new ExpirySweep(times, signature.ttlMillis());
+    sweep.enableDiskDeadline();
     sweep.addTable(table, (slots, _, time) -> activity.removeIdlePartitions(slots, time));
   }
 

@@ -24,6 +24,7 @@ public final class ExpiringLogic implements OperatorLogic {
     Signature signature = context.getSignature();
     isWriter = signature.inputs().stream().map(signature.getWriters()::contains).toList();
     generations = new Generations(context, signature.ttlMillis());
+    generations.getSweep().enableDiskDeadline();
     logic = logicFactory.apply(context.extendGate(Generations.FIELD, new DeclaredOutput(context)));
     context.findTables(Generations.FIELD).forEach(generations::addDependentTable);
   }

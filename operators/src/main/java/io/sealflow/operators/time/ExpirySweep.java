@@ -28,12 +28,21 @@ public final class ExpirySweep {
   private final List<SweptTable> tables = new ArrayList<>();
   private final EventTimes times;
   private final long roundMillis;
+  private boolean hasDiskDeadline;
   private long sweptMillis = Long.MIN_VALUE;
   private @Nullable BooleanSupplier pendingWork;
 
   public ExpirySweep(EventTimes times, long timeoutMillis) {
     this.times = times;
     roundMillis = Math.ceilDiv(timeoutMillis, 2);
+  }
+
+  /**
+   * Makes expired state leave the disk within half the timeout too. A table with files then has two
+   * rounds in that time, and all its runs are merged after each.
+   */
+  public void enableDiskDeadline() {
+    hasDiskDeadline = true;
   }
 
   public void addTable(PartitionTable table, Visitor visitor) {
@@ -47,13 +56,12 @@ public final class ExpirySweep {
         return true;
       }
       boolean isFirst = sweptMillis == Long.MIN_VALUE && timeMillis < Long.MAX_VALUE;
-      double position = Math.floorMod(sweptMillis, roundMillis) / (double) roundMillis;
-      double share =
+      double elapsedMillis =
           timeMillis == Long.MAX_VALUE
-              ? 1
-              : ((double) timeMillis - (double) sweptMillis) / roundMillis;
+              ? Double.POSITIVE_INFINITY
+              : (double) timeMillis - (double) sweptMillis;
+      pendingWork = isFirst ? () -> true : sweepTables(sweptMillis, elapsedMillis, timeMillis);
       sweptMillis = timeMillis;
-      pendingWork = isFirst ? () -> true : sweepTables(position % 1, share, timeMillis);
     }
     boolean isComplete = pendingWork.getAsBoolean();
     pendingWork = isComplete ? null : pendingWork;
@@ -65,17 +73,28 @@ public final class ExpirySweep {
    * io.sealflow.operators.StatefulOperator#settleState}.
    */
   public BooleanSupplier settleState(long timeMillis) {
-    return sweepTables(0, 1, timeMillis);
+    return sweepTables(timeMillis, Double.POSITIVE_INFINITY, timeMillis);
   }
 
-  private BooleanSupplier sweepTables(double position, double share, long timeMillis) {
+  private BooleanSupplier sweepTables(long startMillis, double elapsedMillis, long timeMillis) {
     long time = times.convertMillis(timeMillis);
     Deque<BooleanSupplier> work = new ArrayDeque<>();
     for (SweptTable table : tables) {
-      table.sweep.seekTo(position);
+      long periodMillis =
+          hasDiskDeadline && table.sweep.hasFiles() ? Math.ceilDiv(roundMillis, 2) : roundMillis;
+      double share = Math.min(1, elapsedMillis / (double) periodMillis);
+      table.sweep.seekTo((Math.floorMod(startMillis, periodMillis) / (double) periodMillis) % 1);
       work.add(
           table.sweep.advance(
               share, _ -> true, (slots, keys) -> table.visitor.freePartitions(slots, keys, time)));
+      if (hasDiskDeadline
+          && Math.floorDiv(startMillis, periodMillis) < Math.floorDiv(timeMillis, periodMillis)) {
+        work.add(
+            () -> {
+              table.sweep.purgeFiles();
+              return true;
+            });
+      }
     }
     return () -> {
       if (!work.isEmpty() && work.element().getAsBoolean()) {

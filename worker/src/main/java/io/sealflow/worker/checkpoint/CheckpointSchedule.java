@@ -22,15 +22,19 @@ final class CheckpointSchedule {
   private static final int URGENT_INTERVAL_DIVISOR = 5;
   private static final long URGENT_INPUT_BYTES = 256 << 20;
 
-  /** A checkpoint is worth its disk traffic once the input since the last is this many times that. */
+  /**
+   * A checkpoint is worth its disk traffic once the input since the last is this many times that.
+   */
   private static final int INPUT_BYTES_PER_WRITTEN_BYTE = 8;
 
-  /** What the four syncs of a checkpoint write besides its state file, with the file system's part. */
+  /**
+   * What the four syncs of a checkpoint write besides its state file, with the file system's part.
+   */
   private static final long SYNC_OVERHEAD_BYTES = 64 << 10;
 
   /**
-   * A checkpoint waits for that input for at most this many intervals, because a recovery
-   * replays it. journal/disk-writes.md has the bytes that a greater factor would save.
+   * A checkpoint waits for that input for at most this many intervals, because a recovery replays
+   * it. journal/disk-writes.md has the bytes that a greater factor would save.
    */
   private static final int MAX_INPUT_WAIT_FACTOR = 2;
 

@@ -209,7 +209,7 @@ public final class Checkpointer {
         pendingNames.isEmpty()
             && !isSuspended
             && (isScheduled || (isRequested && getRequestDelayNanos() == 0))
-            && (hasChanged() || (isDiskShort && hasObsoleteFiles));
+            && (hasChanged() || shouldFreeObsoleteFiles(isDiskShort));
 
     target.getCheckpointPermit().onTick(isDue);
     isRequested = false;
@@ -365,6 +365,11 @@ public final class Checkpointer {
             context.listener().onReady();
           });
     }
+  }
+
+  /** During a switch, the installed checkpoint may be the one at the barrier. */
+  private boolean shouldFreeObsoleteFiles(boolean isDiskShort) {
+    return hasObsoleteFiles && (isDiskShort || !context.isSwitching());
   }
 
   private boolean hasChanged() {
