@@ -5,6 +5,22 @@
 `main` at 2M events/s did 2.1 times the peer's events per server CPU-second, and had become 10 to 32% worse than 25aab069. The target was five times the peer. **It is missed.**
 On nine servers, the workers' loops of `pivara` took twice as long as on one machine, because 12 shards and six servers in each zone make batches of about a thousand rows.
 
+## Result
+
+Three alternating rounds of `bin/sealflow bench --warm-up 20 --duration 30` on an idle machine with 32 vCPUs, all verified and sustained. Two clusters ran side by side, on 16 vCPUs each:
+the first two columns, and then the last two.
+
+| | 25aab069 | 6c7d3edb | 6c7d3edb with the changes below | 1293ad7e |
+|---|---|---|---|---|
+| Server cores | 1.65, 1.52, 1.42 | 1.74, 1.67, 1.57 | 1.52, 1.43, **1.60** | 1.55, 1.43, **1.56** |
+| Of which ingest nodes | 0.89, 0.79, 0.75 | 0.88, 0.84, 0.78 | 0.74, 0.68, 0.77 | 0.75, 0.70, 0.76 |
+| Workers | 0.69, 0.66, 0.61 | 0.78, 0.76, 0.72 | 0.71, 0.68, **0.76** | 0.72, 0.66, 0.72 |
+| Acknowledgement p99, ms | 29, 28, 28 | 21, 20, 20 | 20, 19, 20 | 21, 20, 21 |
+| Seal to delivery p99, ms | 192, 178, 176 | 274, 299, 222 | 164, 238, 256 | 235, 179, 228 |
+
+The changes save 9% in the median, and the third round is worse. The total now equals that of 25aab069 within the noise: ingest nodes take less, and workers about 0.05 cores more.
+That is 1.3M events per CPU-second, or 2.3 times the peer's earlier 560,000; the peer was not run again. Seal to delivery is still later than in 25aab069, although a run has only three closes.
+
 ## Method
 
 The development machine ran at load averages of 30 to 125. So each variant ran in one zone of the same verified cluster, whose zones do equal work, with the zones rotated between runs.
@@ -27,7 +43,8 @@ The MBean server started when the old generation reached 32 MiB. On an ingest no
 a 36 s interval took 23 millicores more in its compilers and other threads than one on which it did not. The replacement calls a class of the JDK that is not public; `NodeJvmTest` checks that it works.
 
 For `pivara`, the code for each batch lost its streams and a search for the next step, and an arena now keeps its most recently used constants. These were 2% of the workers' time on nine servers.
-They were measured only together with fewer wake-ups of shards.
+They were measured only together with a prototype that woke shards less often: in one run, the shards' quanta took 222 instead of 258. A run of them alone was not sustained, at a load average of 180.
+Merging chunks up to 8,192 rows instead of 2,048 gave 208 in that first run. It was not repeated, and is not adopted.
 
 ## Tried without gain
 
