@@ -29,7 +29,7 @@ so the two columns are single runs at different loads (120 and 110), and the row
 | A responsive server is polled every 320 ms, and a steady stream's next chunk counts as the answer | The old rule skipped polls only for idle servers of a narrow cluster | 5,000 to about 2,900 frames/s. Simulated: 800 to about 200 polls |
 | Replicas send a cycle's credit when the sequencer asks, after 16 chunks or while its window is full | Each reported every cut and tick to three sequencers | 1,140 to under 100 frames/s |
 | A shard is not run for each small chunk of a `SEAL` stage, nor for one without rows | 45% of the chunks had no rows, and each ran its shard | Worker cores with 6 workers at 100,000 events/s, side by side: 2.00, 2.03, 1.96 to 1.80, 1.88, 1.84. Holds, p50: 1.41, 1.43, 1.46 s to 1.39, 1.43, 1.43 |
-| TLS ends after the handshake on a connection to the machine's own address | A third of the feeds stay on their server | Not measured. TLS took 1.2 cores, so about 0.3 are expected |
+| TLS ends after the handshake on a connection to the machine's own address, **reverted** | A third of the feeds stay on their server | Not measured. TLS took 1.2 cores, so about 0.3 are expected. That does not justify a weaker default; commit `e7ee98aa` has the code |
 | Nodes disable Netty's leak sampling | It records a stack trace for every 128th buffer | Not measured. It had 0.12 cores in the profile |
 
 The first four together, in alternating verified runs on an idle 32-core machine:

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One socket. Both ends prove their credential by TLS, the dialer and then the acceptor send a
- * {@link Hello}, and the dialer confirms with an empty frame. Within one machine TLS ends after the
- * hellos, at a point where no other bytes are in flight.
+ * {@link Hello}, and the dialer confirms with an empty frame. Between loopback addresses TLS ends
+ * after the hellos, at a point where no other bytes are in flight.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(15);
@@ -236,9 +236,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private boolean requiresEncryption() {
     return network.isLoopbackEncrypted()
-        || !Sockets.usesLoopback(
-            ((InetSocketAddress) channel.localAddress()).getAddress(),
-            ((InetSocketAddress) channel.remoteAddress()).getAddress());
+        || !((InetSocketAddress) channel.remoteAddress()).getAddress().isLoopbackAddress();
   }
 
   private void acceptHello(WireReader frame, Principal remote) {

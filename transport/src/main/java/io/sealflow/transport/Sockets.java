@@ -13,7 +13,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.net.InetAddress;
 
 /** Selects epoll on Linux and NIO elsewhere, and sets socket options. */
 public final class Sockets {
@@ -37,11 +36,6 @@ public final class Sockets {
 
   static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-  }
-
-  /** The kernel also routes a connection to one of its own addresses over the loopback device. */
-  static boolean usesLoopback(InetAddress localAddress, InetAddress remoteAddress) {
-    return remoteAddress.isLoopbackAddress() || remoteAddress.equals(localAddress);
   }
 
   static void configure(Channel channel) {
