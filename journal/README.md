@@ -86,6 +86,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Several event loops in a client](client-loops.md)
 - [Group commits for periodic writers](group-commit.md)
 - [Fewer packets and shorter waits for an acknowledgement](deferred-replica.md)
+- [The fixed costs of an entry and of a batch](append-cost.md)
+- [The send window](send-window.md)
 
 ## Controllers and seals
 
@@ -103,6 +105,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Adding ingest nodes under overload](ingest-scale-out.md)
 - [Producer groups and leases](producer-groups.md)
 - [Prompt stages and minor steps](prompt-steps.md)
+- [Thousands of producers that open at once](open-storm.md)
+- [Moving logs in a wide cluster](wide-balancing.md)
 
 ## Feeds and recovery
 
@@ -119,6 +123,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Closing a backlog in small steps](bounded-steps.md)
 - [Offset ranges and shared scans](shared-scans.md)
 - [The span cache](span-cache.md)
+- [Recovery of a wide cluster from a power loss](power-loss-recovery.md)
+- [Messages between servers](server-messages.md)
 
 ## The engine
 
@@ -144,6 +150,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [The spill paths beside the store](spill-paths.md)
 - [Accounting for all writers of a disk](disk-claims.md)
 - [What one call of an engine may add to the heap](state-growth.md)
+- [Bytes and syncs on the disk](disk-writes.md)
 
 ## Custom components
 
@@ -173,6 +180,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Pivara's latency on one-core machines](one-core-latency.md)
 - [Start-up cost of a node](node-start-up.md)
 - [Generating and verifying the benchmark load](benchmark-generator.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Testing and documents
 
@@ -206,6 +214,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Exports to two Kafka clusters shared a subscription](bug-kafka-export-subscription.md)
 - [An oversized record stopped an export without `DescribeConfigs`](bug-kafka-export-unknown-limit.md)
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
+- [`kafka import` exhausted its heap under backpressure](bug-kafka-import-heap-under-backpressure.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
@@ -498,6 +507,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
 - [Deleted files filled the disk, and a step then filled the heap](bug-deleted-files-fill-disk.md)
+- [State that a ttl had expired stayed on disk](bug-expired-state-stays-on-disk.md)
 - [A few large custom objects among many small ones ended all workers](bug-few-large-objects.md)
 - [One call exceeds the limit of window state](bug-folded-lanes-overshoot.md)
 - [Free journal files kept a full disk full](bug-free-journal-files.md)
@@ -565,25 +575,36 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 
 ### Controllers, logs and workers
 
+- [Live producers expired behind a saturated link](bug-busy-link-expiry.md)
 - [Thousands of opening producers unseated the leader](bug-call-bursts.md)
 - [A call timed out although the client reached a follower](bug-call-proxy-selection.md)
 - [Two standbys copied one checkpoint from each other forever](bug-checkpoint-copy-loop.md)
 - [An output log waited for an absent ingest node although no worker had died](bug-closed-writer.md)
 - [Controllers ran out of memory at every start](bug-controller-restart-memory.md)
+- [After a restore, consumers never opened at a full journal](bug-cursor-at-full-journal.md)
 - [A dead leader's logs rolled late](bug-dead-leader-stays-live.md)
+- [Deferred chunks kept a pipeline from counting as drained](bug-deferred-chunks-block-drain.md)
 - [A delayed copy of a call took effect again](bug-delayed-calls.md)
 - [`waitUntilDrained` waited for input that a shard had deferred](bug-drain-of-open-window.md)
+- [A lagging and an empty replica reported too early an end](bug-early-log-end.md)
 - [A restarted replica waited for entries that would never be committed](bug-endless-log-recovery.md)
 - [One flapping node blocked all moves in its zone](bug-flapping-node.md)
+- [Readers stayed on a server that answered just within their timeout](bug-flapping-slow-server.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [A disk that copies of checkpoints had filled was blamed on a sink](bug-full-disk-blames-sink.md)
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
+- [The limit on leading producers blocked what frees the space](bug-lead-rule-blocks-awaited-source.md)
 - [A long step counted as a stall](bug-long-step-counts-as-stall.md)
+- [A lookup answered null for a timestamp key in its source's unit](bug-lookup-key-unit.md)
+- [A relay's subtree never caught up with the metadata](bug-metadata-relay-livelock.md)
+- [A record that never succeeded counted as processed](bug-moved-skip-blocks-later-skip.md)
 - [A confirmation exceeded the frame limit and ended a node](bug-oversized-confirmation.md)
 - [A leader without links to some nodes or clients blocked producers](bug-partitioned-leader.md)
 - [A sequencer that could not read its input was never replaced](bug-partitioned-sequencer.md)
+- [A repeated key of a Protobuf map made a dead letter](bug-protobuf-repeated-map-key.md)
+- [The read-ahead of `run` was not limited by its size in the heap](bug-read-ahead-by-row-count.md)
 - [A reused log hid the events of an HTTP producer](bug-reused-log-hides-appends.md)
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
 - [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
@@ -598,6 +619,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
+- [Moves of slow replicas scrambled a wide cluster](bug-slow-replica-move-storm.md)
 - [The status used the cluster file of the leader's start](bug-stale-cluster-file.md)
 - [A leader with a stalled disk stopped all seal steps](bug-stalled-leader-disk.md)
 - [`cluster stop` signalled an unrelated process](bug-stop-in-other-namespace.md)
