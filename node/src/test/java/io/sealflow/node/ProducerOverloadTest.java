@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Producers that always have more events than their links or the replicas' disks take. */
@@ -115,6 +116,20 @@ class ProducerOverloadTest {
   }
 
   @Test
+  void windowGrowsAgainAfterTheLatencyHasRisenWithJitter() {
+    loads.subList(2, PRODUCER_COUNT).clear();
+    runLoad(Duration.ofSeconds(2));
+
+    SplittableRandom random = new SplittableRandom(1);
+    runLoadWithJitter(Duration.ofSeconds(30), random);
+    loads.forEach(load -> load.savedEventCount = 0);
+    runLoadWithJitter(Duration.ofSeconds(10), random);
+
+    long offeredCount = Duration.ofSeconds(10).dividedBy(STEP) * loads.size() * batchEventCount;
+    assertThat(countSavedEvents()).isGreaterThan(offeredCount * 8 / 10);
+  }
+
+  @Test
   void slowSyncsDoNotShrinkTheWindow() {
     for (SimulatedNode node : simulation.getNodes().subList(3, 9)) {
       node.getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(600));
@@ -134,6 +149,19 @@ class ProducerOverloadTest {
       simulation
           .getNetwork()
           .setBandwidth(process.getAddress(), node.getAddress(), LINK_BYTES_PER_SECOND);
+    }
+  }
+
+  /** Draws a delay of 150 to 300 ms for each step, node and direction. */
+  private void runLoadWithJitter(Duration duration, SplittableRandom random) {
+    for (long step = 0; step < duration.dividedBy(STEP); step++) {
+      for (SimulatedNode node : simulation.getNodes()) {
+        Duration requestDelay = Duration.ofMillis(random.nextInt(150, 300));
+        Duration replyDelay = Duration.ofMillis(random.nextInt(150, 300));
+        simulation.getNetwork().setDelay(process.getAddress(), node.getAddress(), requestDelay);
+        simulation.getNetwork().setDelay(node.getAddress(), process.getAddress(), replyDelay);
+      }
+      runLoad(STEP);
     }
   }
 

@@ -93,7 +93,8 @@ final class SendWindow {
     if (probe.sentNanos() < roundStartNanos || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
       return;
     }
-    baseDelay.endRound();
+    // Jitter moves a limit at the minimum slightly above it in some rounds.
+    baseDelay.endRound(limitBytes < 2 * MIN_LIMIT_BYTES);
     updateLimit(writerCount, nowNanos - probe.sentNanos(), nowNanos - roundStartNanos);
     roundStartNanos = nowNanos;
     roundStartBytes = confirmedBytes;
