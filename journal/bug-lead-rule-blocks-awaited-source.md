@@ -26,3 +26,18 @@ The workers took a stage's mode for the answer to whether its windows come from 
 The claim of a stopped worker keeps its sets until it runs again, or until another worker of the disk awaits the source.
 
 **Test.** `ShortDiskTest.sourceThatTheWaitingRowsAwaitKeepsItsCredit` and `.leadingProducerLeavesSpaceInTheWindowsOfAThreshold`.
+
+## Closed windows kept the disk full
+
+**Symptom.** The threshold's test made no progress, already at the commit that added it. Two of three replicas stopped in step 29, with 2 of 5 MiB free.
+
+**Cause.** The rule held. But closing a window frees only the files that have no other window, and none of these replicas' seven runs (3 MB) had been freed.
+An eviction must leave half of the files' size for compaction (1.4 and 1.6 MB), so it was refused. A merge asked for the whole size of its input files, closed windows included, and deleted ranges never made one due. So nothing could free the space. The third replica had merged in time.
+
+**Fix.** After a refused eviction, a store rewrites single runs of which over a quarter is in deleted ranges. A merge whose input files exceed the free space asks only for their live part, which it estimates from their indexes. Neither runs on a disk with enough space.
+
+**Wrong guess.** That skipped probes hid the leader. A trace of the replicas showed the lead throughout.
+
+**Open.** A blocked seal still admits the leader's rows: 81 entries in step 22 of this test. A run whose live part exceeds the free space cannot be rewritten.
+
+**Test.** The same simulation, and `SortedStoreTest.sparseRunIsRewrittenInLessSpaceThanItsFile`.

@@ -3,6 +3,7 @@ package io.sealflow.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,10 @@ final class Compaction {
     return output;
   }
 
+  boolean includesOldestRun() {
+    return includesOldestRun;
+  }
+
   boolean isComplete() {
     return inputs.stream().allMatch(run -> run.getExtents().isEmpty());
   }
@@ -51,8 +56,10 @@ final class Compaction {
 
   /** Returns false if the disk has no space. */
   boolean startFile(long expiredTime) {
-    long inputBytes = inputs.stream().mapToLong(Run::getSizeBytes).sum();
-    long fileBytes = Math.min(inputBytes, RunFileWriter.MAX_FILE_BYTES);
+    long fileBytes = estimateFileBytes(Run::getSizeBytes);
+    if (!directory.hasSpaceForCompaction(fileBytes)) {
+      fileBytes = estimateFileBytes(Run::estimateLiveBytes);
+    }
     if (directory.hasSpaceForCompaction(fileBytes)) {
       // The merges of other stores and nodes may have been granted the same space.
       long minFreeBytes =
@@ -64,6 +71,10 @@ final class Compaction {
               directory, inputs, hashOffset, expiredTime, includesOldestRun, minFreeBytes);
     }
     return merge != null;
+  }
+
+  private long estimateFileBytes(ToLongFunction<Run> runBytes) {
+    return Math.min(inputs.stream().mapToLong(runBytes).sum(), RunFileWriter.MAX_FILE_BYTES);
   }
 
   /** Replaces a key range of the inputs by the started file, if there is one. */

@@ -16,7 +16,14 @@ final class CompactionPolicy {
   /** Beyond this number of runs, optional writes wait, so that they cause no pause. */
   static final int OPTIONAL_WRITE_RUN_COUNT = 14;
 
+  /** A run is sparse if more than one part in this many of its files is in deleted key ranges. */
+  private static final int SPARSE_RUN_DIVISOR = 4;
+
   private CompactionPolicy() {}
+
+  static boolean isSparse(Run run) {
+    return run.getSizeBytes() - run.estimateLiveBytes() > run.getSizeBytes() / SPARSE_RUN_DIVISOR;
+  }
 
   /**
    * Returns the index from which {@code runs} should be merged, or their number.

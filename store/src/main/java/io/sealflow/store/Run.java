@@ -19,6 +19,13 @@ final class Run {
     return sizeBytes;
   }
 
+  /** As {@link #getSizeBytes}, without the deleted key ranges. It searches the files' indexes. */
+  long estimateLiveBytes() {
+    return extents.stream()
+        .mapToLong(extent -> extent.file().estimateRangeBytes(extent.from(), extent.to()))
+        .sum();
+  }
+
   long getEntryCount() {
     return entryCount;
   }

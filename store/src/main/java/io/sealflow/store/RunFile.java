@@ -120,6 +120,17 @@ final class RunFile {
     return key.compareWords(bytes.getLong(position), bytes.getLong(position + Long.BYTES));
   }
 
+  /** Returns the part of the file's size for the blocks that may have keys in the given range. */
+  long estimateRangeBytes(Entry from, Entry to) {
+    int firstBlock =
+        Keys.searchFrom(
+            estimateBlock(from, 0), blockCount, block -> compareWithBlock(from, block) > 0);
+    int lastBlock =
+        Keys.searchFrom(
+            estimateBlock(to, 0), blockCount, block -> compareWithBlock(to, block) >= 0);
+    return (long) sizeBytes * Math.max(1, lastBlock - firstBlock + 1) / blockCount;
+  }
+
   int getBlockPosition(int block) {
     int entryPosition = getIndexPosition(block);
     int position = bytes.getInt(entryPosition + 2 * Long.BYTES);

@@ -280,6 +280,32 @@ public final class SortedStore implements AutoCloseable {
         || modificationCount != startCount;
   }
 
+  /**
+   * Starts to rewrite one run without its deleted key ranges, which needs less disk space than a
+   * merge. {@link #compactSlice} continues it. Returns false if a file is being merged, or no run
+   * is sparse and fits the disk.
+   */
+  public boolean rewriteSparseRun() {
+    if (compactions.stream().anyMatch(Compaction::hasStartedFile)) {
+      return false;
+    }
+    for (int index = 0; index < runs.size(); index++) {
+      Compaction rewrite =
+          new Compaction(directory, List.of(runs.get(index)), hashOffset, index == 0);
+      if (CompactionPolicy.isSparse(runs.get(index)) && rewrite.startFile(expiredTime)) {
+        // The merges that wait for space keep their finished files, as after a restart.
+        isPurgeMergeDue |= compactions.stream().anyMatch(Compaction::includesOldestRun);
+        compactions.clear();
+        compactions.add(rewrite);
+        runs.add(index + 1, rewrite.getOutput());
+        removeEmptyRuns();
+        modificationCount++;
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether all runs are to be merged now, which needs every tombstone in one of them. */
   private boolean tryStartPurge() {
     if (!isPurgeMergeDue || !compactions.isEmpty() || !pendingWrites.isEmpty()) {

@@ -343,6 +343,33 @@ class SortedStoreTest {
   }
 
   @Test
+  void sparseRunIsRewrittenInLessSpaceThanItsFile() {
+    long[] freeBytes = {0};
+    SortedStore store =
+        new SortedStore(new RunDirectory(disk, byteCount -> byteCount <= freeBytes[0]), 0, 4096);
+    for (int part = 0; part < 4; part++) {
+      writeNumbers(store, part * 5000, part * 5000 + 10_000, (byte) part);
+    }
+    assertFalse(store.compactSlice());
+    long initialBytes = store.getDiskBytes();
+    freeBytes[0] = initialBytes / 8;
+    assertFalse(store.rewriteSparseRun());
+    byte[] endKey = {(byte) 0xc0};
+    store.deleteRange(Keys.FIRST, endKey);
+    expected.headMap(endKey).clear();
+    assertFalse(store.compactSlice());
+
+    for (int part = 0; part < 4; part++) {
+      assertTrue(store.rewriteSparseRun());
+      compactFully(store);
+    }
+
+    assertFalse(store.rewriteSparseRun());
+    assertTrue(store.getDiskBytes() < initialBytes / 2);
+    assertEntries(expected, store.scanPrefix(new byte[0]));
+  }
+
+  @Test
   void compactionWaitsForDiskSpace() {
     AtomicBoolean hasSpace = new AtomicBoolean();
     SortedStore store = new SortedStore(new RunDirectory(disk, _ -> hasSpace.get()), 0, 4096);

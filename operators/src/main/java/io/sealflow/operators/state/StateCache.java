@@ -296,14 +296,14 @@ public final class StateCache implements AutoCloseable {
   }
 
   /**
-   * Calls {@link SortedStore#compactSlice}, first for the stores with the most runs. Returns
-   * whether one has had work.
+   * Calls {@link SortedStore#compactSlice}, first for the stores with the most runs. After a
+   * refused eviction, it also frees the space of closed windows. Returns whether one has had work.
    */
   private boolean compactSlice() {
     return stores.stream()
         .filter(store -> store.getRunCount() > 0)
         .sorted(Comparator.comparingInt(store -> -store.getRunCount()))
-        .anyMatch(SortedStore::compactSlice);
+        .anyMatch(store -> store.compactSlice() || (isEvictionRefused && store.rewriteSparseRun()));
   }
 
   /**
