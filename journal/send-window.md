@@ -25,6 +25,7 @@ A probe follows each eighth of a connection's window, and the replica answers it
 
 - The tolerated queueing is 50 ms times the logarithm of 16 MiB over a writer's share, so connections that see one queue converge on equal shares.
 - The replica reports the part of the delay that a smaller window would not shorten: the disk's latency while its write queue is short, and pauses of its loop.
+- The sender subtracts the pauses of its own loop ([the bug](bug-slow-callbacks-throttle-other-output.md)).
 - Under contention, entries shrink to a writer's share, so each has a turn in about one round trip.
 - A lagging replica gets committed entries from the writer for 5 s, because the three queues serve a writer at different times. Behind a long write queue, four fetches are unsynced at most.
 

@@ -53,6 +53,7 @@ class ProducerOverloadTest {
   private final Set<Copy> sentCopies = new HashSet<>();
   private long retransmittedBytes;
   private int batchEventCount = 500;
+  private int maxPendingBatchCount = MAX_PENDING_BATCH_COUNT;
   private int fetchCount;
   private int maxStalledStepCount;
 
@@ -130,6 +131,20 @@ class ProducerOverloadTest {
   }
 
   @Test
+  void pausesOfTheSenderDoNotShrinkTheWindow() {
+    batchEventCount = 100;
+    maxPendingBatchCount = 256;
+    runLoad(Duration.ofSeconds(2));
+
+    runLoadWithPauses(20);
+    loads.forEach(load -> load.savedEventCount = 0);
+    runLoadWithPauses(10);
+
+    long offeredCount = Duration.ofSeconds(10).dividedBy(STEP) * loads.size() * batchEventCount;
+    assertThat(countSavedEvents()).isGreaterThan(offeredCount * 8 / 10);
+  }
+
+  @Test
   void slowSyncsDoNotShrinkTheWindow() {
     for (SimulatedNode node : simulation.getNodes().subList(3, 9)) {
       node.getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(600));
@@ -165,6 +180,19 @@ class ProducerOverloadTest {
     }
   }
 
+  /** The client's loop runs for less than a round trip in each of {@code secondCount} seconds. */
+  private void runLoadWithPauses(int secondCount) {
+    for (SimulatedNode node : simulation.getNodes()) {
+      simulation.getNetwork().setDelay(node.getAddress(), process.getAddress(), STEP);
+    }
+    for (int second = 0; second < secondCount; second++) {
+      process.pause();
+      runLoad(Duration.ofSeconds(1).minus(STEP));
+      process.resume();
+      runLoad(STEP);
+    }
+  }
+
   private void runMeasuredLoad(Duration duration) {
     loads.forEach(load -> load.savedEventCount = 0);
     maxStalledStepCount = 0;
@@ -174,7 +202,7 @@ class ProducerOverloadTest {
   private void runLoad(Duration duration) {
     for (long step = 0; step < duration.dividedBy(STEP); step++) {
       for (Load load : loads) {
-        if (load.pendingBatchCount < MAX_PENDING_BATCH_COUNT) {
+        if (load.pendingBatchCount < maxPendingBatchCount) {
           sendBatch(load);
         }
         maxStalledStepCount = Math.max(maxStalledStepCount, load.stalledStepCount++);

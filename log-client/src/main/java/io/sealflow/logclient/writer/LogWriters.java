@@ -34,6 +34,7 @@ public final class LogWriters implements LogWriter.Factory {
   private final Network network;
   final ControllerClient controller;
   private final PeerOutbox<Append> outbox;
+  private final LoopPauses pauses;
   private final Map<Long, QuorumWriter> writersById = new LinkedHashMap<>();
   private final Map<Integer, SendQueue> sendQueues = new HashMap<>();
   private final Map<LogId, Long> writtenEpochs = new HashMap<>();
@@ -47,6 +48,7 @@ public final class LogWriters implements LogWriter.Factory {
     this.network = network;
     this.controller = controller;
     outbox = new PeerOutbox<>(loop, LogMessages.Appends::new);
+    pauses = new LoopPauses(TICK_PERIOD, loop.getMonotonicNanos());
     network.setHandler(LogMessages.Acknowledgements.class, this::handleAcknowledgements);
     network.setHandler(LogMessages.WindowProbeReply.class, this::handleProbeReply);
   }
@@ -86,10 +88,7 @@ public final class LogWriters implements LogWriter.Factory {
   void addWriter(QuorumWriter writer) {
     writersById.put(writer.getWriterId(), writer);
     if (ticker == null) {
-      ticker =
-          loop.scheduleRepeating(
-              TICK_PERIOD,
-              () -> List.copyOf(writersById.values()).forEach(QuorumWriter::handleTick));
+      ticker = loop.scheduleRepeating(TICK_PERIOD, this::handleTick);
     }
   }
 
@@ -115,6 +114,11 @@ public final class LogWriters implements LogWriter.Factory {
     }
   }
 
+  private void handleTick() {
+    pauses.recordActivity(loop.getMonotonicNanos());
+    List.copyOf(writersById.values()).forEach(QuorumWriter::handleTick);
+  }
+
   private void scheduleNotifications() {
     if (notificationTimer == null && pendingNotificationCount > 0) {
       notificationTimer = loop.schedule(COMMIT_NOTIFICATION_DELAY, this::notifyCommits);
@@ -131,7 +135,9 @@ public final class LogWriters implements LogWriter.Factory {
   private void handleProbeReply(Peer peer, LogMessages.WindowProbeReply reply) {
     SendQueue queue = sendQueues.get(peer.getNodeId());
     if (queue != null) {
-      queue.handleProbeReply(reply, loop.getMonotonicNanos());
+      long nowNanos = loop.getMonotonicNanos();
+      pauses.recordActivity(nowNanos);
+      queue.handleProbeReply(reply, pauses.sumNanosSince(reply.probe().sentNanos()), nowNanos);
     }
   }
 

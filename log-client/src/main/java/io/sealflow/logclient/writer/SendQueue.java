@@ -92,8 +92,8 @@ final class SendQueue {
     }
   }
 
-  void handleProbeReply(WindowProbeReply reply, long nowNanos) {
-    window.handleReply(reply, countActiveChannels(), nowNanos);
+  void handleProbeReply(WindowProbeReply reply, long senderPauseNanos, long nowNanos) {
+    window.handleReply(reply, countActiveChannels(), senderPauseNanos, nowNanos);
     serveChannels(nowNanos);
   }
 

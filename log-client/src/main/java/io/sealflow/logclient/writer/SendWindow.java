@@ -78,8 +78,11 @@ final class SendWindow {
     wasFullInRound |= !hasCapacity();
   }
 
-  /** Records the reply to a probe. {@code writerCount} writers share the connection. */
-  void handleReply(WindowProbeReply reply, int writerCount, long nowNanos) {
+  /**
+   * Records the reply to a probe. {@code writerCount} writers share the connection, and their loop
+   * has been paused for {@code senderPauseNanos} since the probe was sent.
+   */
+  void handleReply(WindowProbeReply reply, int writerCount, long senderPauseNanos, long nowNanos) {
     WindowProbe probe = reply.probe();
     if (probe.sentBytes() > sentBytes || probe.sentNanos() > nowNanos) {
       // An earlier process of this node has sent the probe.
@@ -88,7 +91,8 @@ final class SendWindow {
     confirmedBytes = Math.max(confirmedBytes, probe.sentBytes());
     long delayNanos = Math.max(0, nowNanos - probe.sentNanos() - reply.syncNanos());
     baseDelay.addSample(delayNanos);
-    roundQueueingSumNanos += Math.max(0, delayNanos - baseDelay.getNanos() - reply.pauseNanos());
+    long pauseNanos = reply.pauseNanos() + senderPauseNanos;
+    roundQueueingSumNanos += Math.max(0, delayNanos - baseDelay.getNanos() - pauseNanos);
     roundReplyCount++;
     if (probe.sentNanos() < roundStartNanos || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
       return;
