@@ -149,6 +149,9 @@ final class SinkReader {
       openConsumer(client, sink);
     } else {
       consumers.put(sink, opened.join());
+      // After a restore, the consumer continues before the lost markers of the stored cursor.
+      Cursor cursor = opened.join().getCursor();
+      cursors.computeIfPresent(sink, (_, stored) -> cursor.isBehind(stored) ? cursor : stored);
       Promise.IDENTICAL_OUTPUT.require(
           !rewoundSinks.contains(sink),
           () -> "a cursor of " + sink + " beyond the restore point was accepted");
