@@ -592,11 +592,13 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Readers stayed on a server that answered just within their timeout](bug-flapping-slow-server.md)
 - [A founder that restarted blocked its only partner](bug-founder-restarts.md)
 - [A disk that copies of checkpoints had filled was blamed on a sink](bug-full-disk-blames-sink.md)
+- [A higher latency with jitter throttled producers](bug-higher-latency-throttles-producers.md)
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
 - [The limit on leading producers blocked what frees the space](bug-lead-rule-blocks-awaited-source.md)
 - [A long step counted as a stall](bug-long-step-counts-as-stall.md)
+- [The simulation compared a lookup with a cursor of a lost history](bug-lookup-check-uses-lost-cursor.md)
 - [A lookup answered null for a timestamp key in its source's unit](bug-lookup-key-unit.md)
 - [A relay's subtree never caught up with the metadata](bug-metadata-relay-livelock.md)
 - [A record that never succeeded counted as processed](bug-moved-skip-blocks-later-skip.md)
@@ -616,6 +618,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
 - [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
 - [A delivered record can be skipped after two workers return from snapshots (open)](bug-skip-after-two-snapshots.md)
+- [Slow callbacks throttled a worker's other output](bug-slow-callbacks-throttle-other-output.md)
 - [Slow or stalled disks left the controllers without a leader](bug-slow-controller-disks.md)
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
