@@ -46,8 +46,9 @@ final class ReadPlanner {
    * Returns null if the stream waits for a pending span. Its cursor must be ready.
    *
    * @param usesBackground whether the read may start behind pending spans
+   * @param storesSpans whether the cache keeps a span that the stream cannot take at its delivery
    */
-  @Nullable Read planRead(boolean usesBackground) {
+  @Nullable Read planRead(boolean usesBackground, boolean storesSpans) {
     boolean hasPendingSpan = updateExtents();
     long[] rangeEnd = cursor.findRangeEnd(cursor.getOffsets());
     CachedSpan whole = findWholeSpan(rangeEnd, null);
@@ -55,7 +56,7 @@ final class ReadPlanner {
       return new Read.Cached(whole);
     }
     if (hasPendingSpan) {
-      return usesBackground ? planReadAhead() : null;
+      return usesBackground && (storesSpans || canTakePendingSpan()) ? planReadAhead() : null;
     }
     Read uncached = planUncachedRead(cursor.getOffsets(), nextExtents, rangeEnd);
     if (uncached != null) {
@@ -64,6 +65,16 @@ final class ReadPlanner {
     CachedSpan first = findFirstSpan(rangeEnd);
     whole = findWholeSpan(null, first);
     return first == null ? null : new Read.Cached(whole != null ? whole : first);
+  }
+
+  /**
+   * Returns whether the stream can take a pending span next. Otherwise a read behind the pending
+   * spans depends on spans that a cache without a budget discards, and so would each later read.
+   */
+  private boolean canTakePendingSpan() {
+    return IntStream.range(0, logs.size())
+        .mapToObj(slot -> findSpan(slot, null))
+        .anyMatch(span -> span != null && span.isPending() && cursor.canTake(span.getSpan()));
   }
 
   /** Returns whether the next entry of a log is in a pending span. */

@@ -196,6 +196,27 @@ class SpanCacheTest extends FeedFixture {
   }
 
   @Test
+  void readersWithoutCacheCostFewerThanTwoEvaluationsEach() {
+    int readerCount = 2;
+    nanosPerRow = 1_000;
+    for (int seed = 0; seed < 5; seed++) {
+      startBacklog(Condition.FULL_DISK, seed);
+      List<CheckedReader> readers = new ArrayList<>();
+      for (int shard = 0; shard < readerCount; shard++) {
+        long[] startOffsets = simulation.getRandom().longs(LOG_COUNT, 0, ENTRY_COUNT / 2).toArray();
+        readers.add(new CheckedReader(shard, startOffsets, new int[LOG_COUNT]));
+      }
+
+      simulation.runUntil(
+          () -> readers.stream().filter(CheckedReader::readChunks).count() == readerCount, TIMEOUT);
+
+      assertThat(evaluatedRowCount)
+          .as("seed %d", seed)
+          .isLessThan(2L * readerCount * ENTRY_COUNT * LOG_COUNT * ROW_COUNT);
+    }
+  }
+
+  @Test
   void currentReadersCauseNoWrite() {
     startCluster(1, Principal.Role.NODE);
     shardCount = 7;
