@@ -607,6 +607,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A sequencer that could not read its input was never replaced](bug-partitioned-sequencer.md)
 - [A repeated key of a Protobuf map made a dead letter](bug-protobuf-repeated-map-key.md)
 - [The read-ahead of `run` was not limited by its size in the heap](bug-read-ahead-by-row-count.md)
+- [A feed server without a cache evaluated the same spans again and again](bug-read-ahead-livelock-without-cache.md)
 - [A reused log hid the events of an HTTP producer](bug-reused-log-hides-appends.md)
 - [`drain` selected a departed node of the same name](bug-reused-node-name.md)
 - [A roll under a producer's credential kept unreachable replicas](bug-roll-ignores-suspected-nodes.md)
