@@ -139,3 +139,21 @@ Verified runs on ten cores of a machine with a load average of 60 to 160, so onl
 
 **Withdrawn: a correction for the nodes' speeds.** For two minutes after a division, each node for which the SEAL stage waited gave a quarter of its logs and backlog to nodes that were eight steps ahead.
 In its one run, at a load average of 158, a whole zone evaluated less than the input, the counts went from 6 to 48, and the lateness reached 85 s. It is untested on an idle machine.
+
+## A division that followed one report
+
+`CatchUpTest.addedIngestNodesEvaluateTheBacklogOfOverloadedOnes[ORDER]` fell to 270,070 events/s, where it requires 307,200. Each node's evaluated rows and a log of the moves showed two faults.
+The suspect was `a0822c6b`, but in that run no node was relieved until the last 6 s. It was not reverted for a comparison.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| The division weighed each log by one report of a saturated node | Seed 1: two zones got 5, 3, 3, 2 and 7, 2, 2, 2 of 13 logs, and three more divisions followed | If the latest reports show an underused node, it sums those of up to 10 s, equally many of each node. Without that condition, logs moved in `movesNothingWhileAllNodesDelayTheirReaders` |
+| Added nodes delay their readers while they evaluate the backlog, so the balancing of loads moved their logs again, without the backlog | Seed 2: one node got 9 of 13 logs, 10 s after an even division | It leaves out the added nodes of a division for 90 s, like nodes that have returned. So a slow added node is relieved that much later |
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | Mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Before, thousand events/s | 270 | 291 | 357 | 366 | 317 | 294 | 290 | 330 | 314 |
+| With both changes | 326 | 306 | 357 | 335 | 317 | 359 | 296 | 340 | 329 |
+
+These runs preceded the condition. The first change alone gave 326, 291, 357 and 335 with seeds 1 to 4. **Seed 4 is worse, and seeds 2 and 7 still miss the limit.**
+With seeds 1 to 4 the logs are now divided evenly, but single nodes still idle for up to 12 s, and output varies from 100,000 to 590,000 between samples of 2 s. Readers that leave for another zone's server are the suspect; they were not traced.

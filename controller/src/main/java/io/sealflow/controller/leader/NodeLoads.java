@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** The recent loads that the nodes have reported to this leader. */
 public final class NodeLoads {
@@ -87,20 +88,31 @@ public final class NodeLoads {
 
   /** Returns the traffic of the node's logs in its latest report. */
   public List<NodeLoad.LogTraffic> getLogTraffic(int nodeId) {
-    Deque<Sample> nodeSamples = samples.get(nodeId);
-    return nodeSamples == null ? List.of() : nodeSamples.getLast().load().ingest().logs();
+    return getLogTraffic(nodeId, 1);
+  }
+
+  /** Returns the traffic in the node's latest {@code reportCount} reports, by report and log. */
+  public List<NodeLoad.LogTraffic> getLogTraffic(int nodeId, long reportCount) {
+    return samples.getOrDefault(nodeId, new ArrayDeque<>()).reversed().stream()
+        .limit(reportCount)
+        .flatMap(sample -> sample.load().ingest().logs().stream())
+        .toList();
+  }
+
+  public long countReports(int nodeId, Duration window) {
+    return getRecentLoads(nodeId, window).count();
   }
 
   /** Returns 0 unless the reports cover half of {@code window}. */
   private double getMedian(int nodeId, Duration window, ToDoubleFunction<NodeLoad> measure) {
-    long startNanos = loop.getMonotonicNanos() - window.toNanos();
-    double[] values =
-        samples.getOrDefault(nodeId, new ArrayDeque<>()).stream()
-            .filter(sample -> sample.nanos() > startNanos)
-            .map(Sample::load)
-            .mapToDouble(measure)
-            .sorted()
-            .toArray();
+    double[] values = getRecentLoads(nodeId, window).mapToDouble(measure).sorted().toArray();
     return 2L * values.length < window.dividedBy(NodeLoad.PERIOD) ? 0 : values[values.length / 2];
+  }
+
+  private Stream<NodeLoad> getRecentLoads(int nodeId, Duration window) {
+    long startNanos = loop.getMonotonicNanos() - window.toNanos();
+    return samples.getOrDefault(nodeId, new ArrayDeque<>()).stream()
+        .filter(sample -> sample.nanos() > startNanos)
+        .map(Sample::load);
   }
 }

@@ -144,6 +144,7 @@ final class LogBalancer {
     List<Projection> nodes =
         zoneNodes.stream()
             .filter(node -> isSettled(node) && !hasReturnedRecently(node))
+            .filter(node -> !redistributor.isTakingOverBacklog(node))
             .filter(
                 node -> context.getOutages().isUpFor(node.spec().id(), LogRedistributor.MIN_UPTIME))
             .map(Projection::new)

@@ -5,6 +5,7 @@ import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.controller.leader.NodeOutages;
 import io.sealflow.controller.log.OpenSegmentMonitor.Move;
 import io.sealflow.protocol.control.NodeLoad.LogTraffic;
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +57,7 @@ final class LogRedistributor {
     }
   }
 
+  private final EventLoop loop;
   private final NodeLoads loads;
   private final NodeOutages outages;
   private final ReplicaSelector selector;
@@ -64,8 +67,12 @@ final class LogRedistributor {
   /** The targets of earlier divisions. A second one would only follow the noise of the traffic. */
   private final Set<Integer> servedNodeIds = new HashSet<>();
 
+  /** By node id, until when an added node evaluates the backlog that it has taken over. */
+  private final Map<Integer, Long> takeoverEndNanos = new HashMap<>();
+
   LogRedistributor(
       LeaderContext context, ReplicaSelector selector, MovePlanner planner, SegmentMover mover) {
+    loop = context.getLoop();
     loads = context.getLoads();
     outages = context.getOutages();
     this.selector = selector;
@@ -116,9 +123,19 @@ final class LogRedistributor {
       moveRemainingBacklog(source, targets);
     }
     if (hasMoved) {
+      long endNanos = loop.getMonotonicNanos() + NodeLoads.CATCH_UP_PERIOD.toNanos();
+      targets.stream()
+          .filter(target -> isAdded(target.node))
+          .forEach(target -> takeoverEndNanos.put(target.node.spec().id(), endNanos));
       targets.forEach(target -> servedNodeIds.add(target.node.spec().id()));
     }
     return hasMoved;
+  }
+
+  /** Returns whether {@code node} was added and may still evaluate the backlog of a division. */
+  boolean isTakingOverBacklog(NodeRecord node) {
+    return loop.getMonotonicNanos()
+        < takeoverEndNanos.getOrDefault(node.spec().id(), Long.MIN_VALUE);
   }
 
   /** Writers roll off an overloaded node by themselves, and leave their backlog on it. */
@@ -130,14 +147,35 @@ final class LogRedistributor {
     }
   }
 
-  /** A log that has just rolled counts for its new node, with what both nodes have reported. */
+  /**
+   * A log that has just rolled counts for its new node, with what both nodes have reported. A
+   * saturated node receives its logs in bursts, so a single report misrepresents their traffic.
+   * Earlier reports count only if the latest ones show an underused node.
+   */
   private Collection<Share> measureShares(List<NodeRecord> zoneNodes) {
+    Collection<Share> latest = measureShares(zoneNodes, 1);
+    double meanBytes = latest.stream().mapToLong(share -> share.byteCount).average().orElse(0);
+    if (latest.stream().allMatch(each -> each.byteCount >= MAX_TARGET_TRAFFIC_SHARE * meanBytes)) {
+      return latest;
+    }
+    // The sums are comparable only if each covers the same number of reports.
+    long reportCount =
+        zoneNodes.stream()
+            .filter(node -> isUpFor(node, MIN_UPTIME))
+            .mapToLong(node -> loads.countReports(node.spec().id(), ReplicaSelector.LOAD_WINDOW))
+            .filter(count -> count > 0)
+            .min()
+            .orElse(1);
+    return measureShares(zoneNodes, reportCount);
+  }
+
+  private Collection<Share> measureShares(List<NodeRecord> zoneNodes, long reportCount) {
     Map<Integer, Share> sharesByNode = new LinkedHashMap<>();
     Map<LogId, Long> bytesByLog = new LinkedHashMap<>();
     for (NodeRecord node : zoneNodes) {
       sharesByNode.put(node.spec().id(), new Share(node));
       loads
-          .getLogTraffic(node.spec().id())
+          .getLogTraffic(node.spec().id(), reportCount)
           .forEach(traffic -> bytesByLog.merge(traffic.log(), traffic.byteCount(), Long::sum));
     }
     bytesByLog.forEach(

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,28 @@ class LogPlacementTest {
             nodeId ->
                 firstSegments.stream().filter(segment -> segment.indexOfNode(nodeId) >= 0).count())
         .containsOnly(3L);
+  }
+
+  @Test
+  void addedNodesKeepTheirLogsUntilTheCatchUpPeriodEnds() {
+    LogCluster small = new LogCluster(7, 3);
+    startProducers(small, 12);
+    small.isDelayingReaders = nodeId -> nodeId < 3;
+    small.runFor(40_000);
+    IntStream.range(0, 9).forEach(_ -> small.addIngestNode());
+    small.runFor(10_000);
+    IntToLongFunction countLogs =
+        nodeId ->
+            small.getMetadata().getWrittenLogs().stream()
+                .filter(log -> log.segments().getLast().indexOfNode(nodeId) >= 0)
+                .count();
+
+    small.isDelayingReaders = nodeId -> nodeId == 3;
+    small.runFor(30_000);
+    assertThat(IntStream.range(0, 12).mapToLong(countLogs)).containsOnly(3L);
+
+    small.runFor(70_000);
+    assertThat(countLogs.applyAsLong(3)).isLessThan(3);
   }
 
   @Test
