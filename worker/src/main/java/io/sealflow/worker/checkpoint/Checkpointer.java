@@ -237,7 +237,8 @@ public final class Checkpointer {
     }
     if (isDue && settlement == null) {
       target.getCheckpointPermit().acquire();
-      settlement = new PendingSettlement(target.settleState(dueComponents), dueComponents);
+      List<String> components = findComponentsToSettle();
+      settlement = new PendingSettlement(target.settleState(components), components);
     }
     isDue = false;
     if (settlement != null) {
@@ -266,6 +267,21 @@ public final class Checkpointer {
     }
     writeSlice(snapshot);
     return true;
+  }
+
+  /**
+   * A checkpoint at the position of the installed one must be as settled as that, which the replica
+   * may already have reported as its final checkpoint.
+   */
+  private List<String> findComponentsToSettle() {
+    Manifest installed = store.getManifest();
+    if (installed == null || hasChanged()) {
+      return dueComponents;
+    }
+    return Stream.concat(dueComponents.stream(), installed.settledComponents().stream())
+        .filter(name -> !name.equals(Manifest.LIBRARY_MARK))
+        .distinct()
+        .toList();
   }
 
   private void deleteUnusedFiles() {
