@@ -70,7 +70,11 @@ final class SubscriptionLags {
           endsBySink
               .getOrDefault(sink, new TimedTargets<>())
               .getDelayMillis(
-                  ends -> ends.stream().allMatch(end -> hasRead(offsets, end)),
+                  ends ->
+                      ends.stream()
+                          .filter(
+                              end -> end.log().group().index() >= subscription.firstUnreadOutput())
+                          .allMatch(end -> hasRead(offsets, end)),
                   context.getLoop().getMonotonicNanos());
       samples.add(
           "sealflow_subscription_lag_seconds",

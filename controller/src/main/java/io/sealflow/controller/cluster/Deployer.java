@@ -3,6 +3,7 @@ package io.sealflow.controller.cluster;
 import static io.sealflow.protocol.id.Replication.REPLICA_COUNT;
 
 import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.HeapLimits;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.controller.store.BundleStore;
@@ -93,10 +94,11 @@ public final class Deployer {
     return new Done();
   }
 
-  /** Throws unless the bundle is uploaded and the cluster has the roles that it needs. */
+  /** Throws unless the bundle is uploaded and the cluster has the roles and heaps that it needs. */
   public void validateDeployment(Deployment deployment, Transaction transaction) {
     BundleStore.requireBundle(metadata, deployment, transaction);
     validateRoles(deployment.topology());
+    HeapLimits.validateTopology(metadata, deployment.topology());
   }
 
   /** Makes the initial producers of a new source its members. */

@@ -1,5 +1,6 @@
 package io.sealflow.controller.replacement;
 
+import io.sealflow.controller.leader.HeapLimits;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
@@ -66,6 +67,7 @@ final class ReshardingService {
           "shardCounts must have %d values from 1 to %d"
               .formatted(stages.size(), Stage.MAX_SHARD_COUNT));
     }
+    HeapLimits.validateResharding(metadata, counts);
     Set<RecordKey> outdatedKeys = new TreeSet<>();
     Resharding.getAll(metadata).forEach(earlier -> outdatedKeys.add(earlier.getKey()));
     boolean hasChange = false;

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,11 +112,9 @@ final class SinkRetention {
       limits = endOffsets;
     }
     for (SinkSubscription subscription : subscriptions) {
-      Map<LogId, Long> offsets =
-          subscription.positions().stream()
-              .collect(Collectors.toMap(LogPosition::log, LogPosition::offset));
+      ToLongFunction<LogId> getOffset = subscription.createOffsetLookup();
       for (int index = 0; index < limits.length; index++) {
-        limits[index] = Math.min(limits[index], offsets.getOrDefault(ends.get(index).log(), 0L));
+        limits[index] = Math.min(limits[index], getOffset.applyAsLong(ends.get(index).log()));
       }
     }
     return isTableBeingBuilt(definition.name()) ? new long[ends.size()] : limits;

@@ -11,7 +11,6 @@ import io.sealflow.protocol.control.StorageRequests.StorageAlarms;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.RecordKey;
@@ -20,12 +19,15 @@ import io.sealflow.protocol.topology.Sink;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Explains full journals. Unread output is never deleted, so an operator has to act on it. */
 public final class StorageAlarmService {
@@ -154,16 +156,34 @@ public final class StorageAlarmService {
     return String.format(Locale.ROOT, "%,.1f MiB", (double) byteCount / (1 << 20));
   }
 
+  /** Returns the one that has passed the fewest entries that {@code sink} still holds. */
+  private @Nullable SinkSubscription findSlowestSubscription(
+      int sink, List<SinkSubscription> subscriptions) {
+    Map<LogId, Long> endOffsets = new HashMap<>();
+    metadata.getVersions().getOutputEnds().forEach(end -> endOffsets.put(end.log(), end.offset()));
+    List<LogId> logs = SubscriptionService.getSinkLogs(metadata, sink);
+    SinkSubscription slowest = null;
+    long minEntryCount = Long.MAX_VALUE;
+    for (SinkSubscription subscription : subscriptions) {
+      ToLongFunction<LogId> getOffset = subscription.createOffsetLookup();
+      long entryCount = 0;
+      for (LogId log : logs) {
+        long offset = getOffset.applyAsLong(log);
+        offset = offset == Long.MAX_VALUE ? endOffsets.getOrDefault(log, 0L) : offset;
+        entryCount += Math.max(0, offset - metadata.getTruncationOffset(log));
+      }
+      if (entryCount < minEntryCount) {
+        slowest = subscription;
+        minEntryCount = entryCount;
+      }
+    }
+    return slowest;
+  }
+
   private String describeRetention(int index, Sink sink) {
     List<SinkSubscription> subscriptions =
         metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, index, SinkSubscription.class);
-    SinkSubscription slowest =
-        subscriptions.stream()
-            .min(
-                Comparator.comparingLong(
-                    subscription ->
-                        subscription.positions().stream().mapToLong(LogPosition::offset).sum()))
-            .orElse(null);
+    SinkSubscription slowest = findSlowestSubscription(index, subscriptions);
     String retention =
         sink.retentionMillis() == Sink.UNTIL_CONSUMED
             ? ""

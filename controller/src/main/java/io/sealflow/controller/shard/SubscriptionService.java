@@ -1,6 +1,7 @@
 package io.sealflow.controller.shard;
 
 import io.sealflow.controller.leader.CallTransactions;
+import io.sealflow.controller.leader.HeapLimits;
 import io.sealflow.controller.leader.HistoryChecks;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.TopologyLookup;
@@ -22,15 +23,16 @@ import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.LegacyCursorAcceptance;
+import io.sealflow.protocol.metadata.PipelineVersion;
+import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
 import io.sealflow.protocol.metadata.SinkSubscription;
 import io.sealflow.protocol.wire.Principal;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the cursors of named consumers. */
@@ -40,6 +42,9 @@ public final class SubscriptionService {
 
   /** The feature level from which every leader finds a subscription by its qualified name. */
   private static final int QUALIFIED_NAME_LEVEL = 5;
+
+  /** The feature level of {@link SinkSubscription#firstUnreadOutput}. */
+  private static final int OMITTED_VERSIONS_LEVEL = 5;
 
   private final ClusterMetadata metadata;
   private final RandomGenerator random;
@@ -159,12 +164,46 @@ public final class SubscriptionService {
         .distinct()
         .map(metadata::getTruncation)
         .forEach(transaction::put);
-    List<LogPosition> positions =
-        logs.stream().map(log -> new LogPosition(log, metadata.getTruncationOffset(log))).toList();
+    List<LogPosition> positions = getStartPositions(request.sink());
     SinkSubscription created =
-        new SinkSubscription(sink, storedName, 0, positions, new byte[0], random.nextLong(), actor);
+        new SinkSubscription(sink, storedName, 0, positions, new byte[0], random.nextLong())
+            .withOwner(actor);
+    HeapLimits.validateSubscription(metadata, created, null);
     transaction.require(RecordKey.ofSubscription(sink, request.name())).put(created);
     return created;
+  }
+
+  /** A new reader starts in the last version that has deleted an entry, or else in the first. */
+  private List<LogPosition> getStartPositions(String sink) {
+    PipelineVersions versions = metadata.getVersions();
+    List<LogPosition> start = List.of();
+    for (PipelineVersion version : versions.versions()) {
+      List<LogPosition> positions =
+          versions.getSinkLogs(version, sink).stream()
+              .map(log -> new LogPosition(log, metadata.getTruncationOffset(log)))
+              .toList();
+      if (start.isEmpty() || positions.stream().anyMatch(position -> position.offset() > 0)) {
+        start = positions;
+      }
+    }
+    return start;
+  }
+
+  /** Returns the first output of the first version whose end {@code getOffset} has not reached. */
+  private int findFirstUnreadOutput(Set<LogId> sinkLogs, ToLongFunction<LogId> getOffset) {
+    int output = 0;
+    for (PipelineVersion version : metadata.getVersions().versions()) {
+      if (version.isActive()
+          || version.outputEnds().stream()
+              .anyMatch(
+                  end ->
+                      sinkLogs.contains(end.log())
+                          && getOffset.applyAsLong(end.log()) < end.offset())) {
+        break;
+      }
+      output = version.outputs().end();
+    }
+    return output;
   }
 
   /** Offsets of an abandoned history would let the sink delete records that nobody has read. */
@@ -202,7 +241,7 @@ public final class SubscriptionService {
 
   private SinkSubscription commitCursor(
       CommitSubscription request, Principal actor, Transaction transaction) {
-    SinkSubscription subscription = request.subscription();
+    SinkSubscription subscription = request.subscription().withFirstUnreadOutput(0);
     SinkSubscription stored =
         findSubscription(
             subscription.sink(), resolveName(subscription.sink(), subscription.name(), actor));
@@ -226,37 +265,50 @@ public final class SubscriptionService {
           Code.INVALID_REQUEST,
           "consumerState has more than " + MAX_CONSUMER_STATE_BYTES + " bytes");
     }
-    Set<LogId> remainingLogs = new HashSet<>(getSinkLogs(metadata, subscription.sink()));
-    Map<LogId, Long> storedOffsets =
-        stored.positions().stream()
-            .collect(Collectors.toMap(LogPosition::log, LogPosition::offset));
+    SinkSubscription compacted = compactPositions(subscription, stored);
+    HeapLimits.validateSubscription(metadata, compacted, stored);
+    Principal owner = stored.owner();
+    SinkSubscription committed =
+        compacted
+            .withName(stored.name())
+            .withOwner(owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
+    transaction.put(committed);
+    return committed;
+  }
+
+  /** Returns the record to store for {@code subscription}; throws if it precedes {@code stored}. */
+  private SinkSubscription compactPositions(
+      SinkSubscription subscription, SinkSubscription stored) {
+    Set<LogId> sinkLogs = new HashSet<>(getSinkLogs(metadata, subscription.sink()));
+    Set<LogId> remainingLogs = new HashSet<>(sinkLogs);
+    ToLongFunction<LogId> getStoredOffset = stored.createOffsetLookup();
     for (LogPosition position : subscription.positions()) {
       if (!remainingLogs.remove(position.log())) {
         throw new ControlException(
             Code.INVALID_REQUEST,
             "log " + position.log() + " is repeated or is not a log of the sink");
       }
-      if (position.offset() < storedOffsets.getOrDefault(position.log(), 0L)) {
+      if (position.log().group().index() >= stored.firstUnreadOutput()
+          && position.offset() < getStoredOffset.applyAsLong(position.log())) {
         throw new ControlException(
             Code.CONFLICT,
             "the cursor of subscription '%s' would move back to offset %d in log %s"
                 .formatted(subscription.name(), position.offset(), position.log()));
       }
     }
+    int firstUnreadOutput = findFirstUnreadOutput(sinkLogs, subscription.createOffsetLookup());
     // A cursor of an earlier pipeline version omits the logs of the later ones.
-    if (remainingLogs.stream().anyMatch(log -> storedOffsets.getOrDefault(log, 0L) > 0)) {
+    if (firstUnreadOutput < stored.firstUnreadOutput()
+        || stored.positions().stream()
+            .anyMatch(start -> start.offset() > 0 && remainingLogs.contains(start.log()))) {
       throw new ControlException(
           Code.CONFLICT,
           "the cursor of subscription '%s' would move back to an earlier pipeline version"
               .formatted(subscription.name()));
     }
-    Principal owner = stored.owner();
-    SinkSubscription committed =
-        subscription
-            .withName(stored.name())
-            .withOwner(owner != null && actor.hasRole(Principal.Role.ADMIN) ? owner : actor);
-    transaction.put(committed);
-    return committed;
+    return ClusterIdentity.getFeatureLevel(metadata) >= OMITTED_VERSIONS_LEVEL
+        ? subscription.withFirstUnreadOutput(firstUnreadOutput)
+        : subscription;
   }
 
   private RecordKey getKey(String sink, String name) {
