@@ -11,3 +11,19 @@ An independent, model-run test saw the first case once, and a model-run review s
 | Test in `RatisRecoveryTest` | `aLeaderIsElectedAndKeptWhileEachSyncTakes900Millis` | `aFollowerWithAStalledDiskIsRemovedSoThatAnotherMayRestart` |
 
 With the fix, the same run closed its window 17 s after the kill.
+
+## A saturated disk caused an election
+
+The benchmarks at twice the capacity showed this. The timeouts follow the median of five fsyncs, so a sudden slow one met the short timeouts.
+Ratis sends a follower no heartbeat while an append waits for that follower's fsync, and the leader stepped down after 0.5 s without replies. The followers' own timers already pause during an append.
+
+**Fix.** While a call waits, the follower's answers to pings count as its replies, for up to 5 s after the last real one. Only the leader's decision to step down uses them: commits need real replies, and so do changes of the voters.
+A cut-off leader gets no such answers, and steps down as early as before.
+
+**Rejected, by reasoning.** A longer call timeout would leave a follower without heartbeats after a lost message. A separate heartbeat message would need a feature level.
+
+**Cost.** A leader whose followers answer pings but no appends steps down after 5 s instead of 0.5 s.
+
+**Left.** An fsync of more than 5 s still counts as a fault. So does an event loop that the kernel blocks in a write for longer than the election timeout.
+
+**Test.** `RatisRecoveryTest.theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds`.

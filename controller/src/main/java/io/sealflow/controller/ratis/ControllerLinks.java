@@ -1,5 +1,7 @@
 package io.sealflow.controller.ratis;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sealflow.controller.ratis.RatisMessages.Ping;
 import io.sealflow.controller.ratis.RatisMessages.Pong;
 import io.sealflow.protocol.env.NodeContext;
@@ -52,6 +54,7 @@ final class ControllerLinks {
   private final Map<Integer, Link> links = new TreeMap<>();
   private final long[] syncSamples = new long[SAMPLE_COUNT];
   private int nextSyncIndex;
+  private final Map<Integer, Long> lastPongNanos = new ConcurrentHashMap<>();
   private double stallNanos;
   private volatile double scale = 1;
   private volatile List<Integer> endedNodeIds = List.of();
@@ -84,6 +87,11 @@ final class ControllerLinks {
    */
   Duration scaleTimeout(Duration timeout) {
     return Duration.ofNanos((long) ((double) timeout.toNanos() * scale));
+  }
+
+  /** Returns the {@link System#nanoTime} of the last pong, or null. May be called on any thread. */
+  @Nullable Long getLastPongNanos(int nodeId) {
+    return lastPongNanos.get(nodeId);
   }
 
   /** Returns whether the controller's host refuses connections. May be called on any thread. */
@@ -158,6 +166,7 @@ final class ControllerLinks {
           && link.unansweredCount <= MAX_STALL_PING_COUNT) {
         stallNanos = Math.max(stallNanos, (double) roundTripNanos);
       }
+      lastPongNanos.put(peer.getNodeId(), System.nanoTime());
       link.unansweredCount = 0;
       link.syncNanos = pong.syncNanos();
       link.roundTripNanos[link.nextSampleIndex] = roundTripNanos;

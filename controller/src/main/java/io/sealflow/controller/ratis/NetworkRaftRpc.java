@@ -55,6 +55,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   private static final String PARAMETER_NAME = NetworkRaftRpc.class.getName();
   private static final int MAX_QUEUED_REQUEST_COUNT = 16;
   private static final int MAX_TIMEOUT_COUNT = 12;
+  private static final Duration PONG_POLL_PERIOD = Duration.ofMillis(25);
 
   /** The transport type, which Ratis instantiates by its name. */
   public static final class Type implements RpcType {
@@ -72,6 +73,8 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   private final NodeContext context;
   private final ControllerLinks links;
   private final Map<SessionId, Long> lastReplyNanos = new ConcurrentHashMap<>();
+  private final Map<SessionId, Long> lastPongNanos = new ConcurrentHashMap<>();
+  private final Map<SessionId, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final Map<SessionId, Integer> timeoutCounts = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<RaftReply>> pendingCalls = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor requestExecutor =
@@ -124,9 +127,15 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   }
 
   boolean hasRepliedWithin(SessionId peer, Duration duration) {
-    Long replyNanos = lastReplyNanos.get(peer);
-    return replyNanos != null
-        && System.nanoTime() - replyNanos < links.scaleTimeout(duration).toNanos();
+    return isWithin(lastReplyNanos.get(peer), duration);
+  }
+
+  boolean hasContactWithin(SessionId peer, Duration duration) {
+    return hasRepliedWithin(peer, duration) || isWithin(lastPongNanos.get(peer), duration);
+  }
+
+  private boolean isWithin(@Nullable Long nanos, Duration duration) {
+    return nanos != null && System.nanoTime() - nanos < links.scaleTimeout(duration).toNanos();
   }
 
   void handleRequest(Peer peer, RaftRequest request) {
@@ -205,9 +214,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     pendingCalls.put(callId, call);
     try {
       context.loop().execute(() -> context.network().getPeer(target.nodeId()).send(request));
-      RaftReply reply =
-          call.get(
-              links.scaleTimeout(RatisSettings.CALL_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
+      RaftReply reply = awaitReply(target, call);
       timeoutCounts.remove(target);
       if (reply.error() != null) {
         throw new IOException(method + " failed on node " + target.nodeId() + ": " + reply.error());
@@ -222,6 +229,39 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       throw new IOException("node " + target.nodeId() + " did not answer " + method, failure);
     } finally {
       pendingCalls.remove(callId);
+    }
+  }
+
+  /**
+   * Ratis sends a follower no heartbeat while an append waits for that follower's fsync, and steps
+   * down without replies. The follower's answers to pings therefore stand in for them, until its
+   * last reply is older than {@link RatisSettings#SYNC_TIMEOUT}. No commit or read depends on this.
+   */
+  private RaftReply awaitReply(SessionId target, CompletableFuture<RaftReply> call)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long deadlineNanos =
+        System.nanoTime() + links.scaleTimeout(RatisSettings.CALL_TIMEOUT).toNanos();
+    while (true) {
+      try {
+        return call.get(PONG_POLL_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException timeout) {
+        recordPong(target);
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw timeout;
+        }
+      }
+    }
+  }
+
+  private void recordPong(SessionId target) {
+    Long pongNanos = links.getLastPongNanos(target.nodeId());
+    FollowerInfo follower = followers.get(target);
+    if (pongNanos != null
+        && follower != null
+        && hasRepliedWithin(target, RatisSettings.SYNC_TIMEOUT)
+        && pongNanos - lastReplyNanos.getOrDefault(target, pongNanos) > 0
+        && !pongNanos.equals(lastPongNanos.put(target, pongNanos))) {
+      follower.updateLastRpcResponseTime();
     }
   }
 
@@ -263,6 +303,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
     // For a peer that has not caught up, this call only queues the examination of all such peers.
     admissionCheck = () -> leader.onFollowerSuccessAppendEntries(follower);
+    followers.put(SessionId.parse(follower.getId()), follower);
     return ServerFactory.super.newLogAppender(division, leader, follower);
   }
 

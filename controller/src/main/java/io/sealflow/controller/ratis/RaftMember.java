@@ -28,6 +28,9 @@ interface RaftMember {
 
   boolean hasRepliedWithin(SessionId peer, Duration duration);
 
+  /** As {@link #hasRepliedWithin}, but also counts a peer whose reply may await an fsync. */
+  boolean hasContactWithin(SessionId peer, Duration duration);
+
   /** Returns whether many calls in a row have timed out, as with a peer whose disk has stalled. */
   boolean isUnresponsive(SessionId peer);
 

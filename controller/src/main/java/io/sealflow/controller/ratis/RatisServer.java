@@ -39,9 +39,6 @@ final class RatisServer implements RaftMember, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisServer.class);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
 
-  /** A stall is counted in checks, so a pause of this process does not add to it. */
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
-
   private final RatisStateMachine stateMachine;
   private final ControllerLinks links;
   private final NetworkRaftRpc rpc;
@@ -121,6 +118,11 @@ final class RatisServer implements RaftMember, AutoCloseable {
   }
 
   @Override
+  public boolean hasContactWithin(SessionId peer, Duration duration) {
+    return rpc.hasContactWithin(peer, duration);
+  }
+
+  @Override
   public boolean isUnresponsive(SessionId peer) {
     return rpc.isUnresponsive(peer);
   }
@@ -185,7 +187,8 @@ final class RatisServer implements RaftMember, AutoCloseable {
         isWaiting && (stalledCheckCount > 0 || division.getInfo().isLeader())
             ? stalledCheckCount + 1
             : 0;
-    long maxCheckCount = links.scaleTimeout(SYNC_TIMEOUT).dividedBy(period);
+    // A stall is counted in checks, so a pause of this process does not add to it.
+    long maxCheckCount = links.scaleTimeout(RatisSettings.SYNC_TIMEOUT).dividedBy(period);
     if (stalledCheckCount == maxCheckCount) {
       LOGGER.warn(
           "An fsync of the Raft log has stalled; this controller does not lead until it returns");

@@ -19,6 +19,9 @@ final class RatisSettings {
 
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** The time after which an fsync of the log counts as a fault of its controller. */
+  static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
+
   /** Must exceed the longest scaled election timeout, which Ratis counts as time already spent. */
   static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(8);
 

@@ -32,7 +32,11 @@ record RunningSession(
   }
 
   boolean hasMajority(List<SessionId> voters) {
-    return voters.isEmpty() || getResponsive(voters, MAJORITY_TIMEOUT).size() > voters.size() / 2;
+    long contactCount =
+        voters.stream()
+            .filter(voter -> voter.equals(id) || server.hasContactWithin(voter, MAJORITY_TIMEOUT))
+            .count();
+    return voters.isEmpty() || contactCount > voters.size() / 2;
   }
 
   List<SessionId> getResponsive(List<SessionId> voters, Duration timeout) {

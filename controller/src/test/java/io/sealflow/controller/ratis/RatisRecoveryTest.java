@@ -2,6 +2,7 @@ package io.sealflow.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import java.io.IOException;
@@ -179,6 +180,18 @@ class RatisRecoveryTest extends RatisGroupFixture {
 
     ThreadedController leader = group.get(findLeader());
     for (int round = 0; round < 3; round++) {
+      assertThat(leader.proposeValue(nextValue++).join()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds(boolean isLeaderSlow, boolean areFollowersSlow) {
+    verifyAllNodes();
+    ThreadedController leader = group.get(findLeader());
+    group.values().stream().filter(node -> node.equals(leader) ? isLeaderSlow : areFollowersSlow).forEach(node -> node.setSyncDelay(Duration.ofSeconds(3)));
+
+    for (int round = 0; round < 2; round++) {
       assertThat(leader.proposeValue(nextValue++).join()).isTrue();
     }
   }

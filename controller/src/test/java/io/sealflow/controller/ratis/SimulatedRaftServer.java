@@ -255,6 +255,12 @@ final class SimulatedRaftServer implements RaftMember {
     return log.getVoters(commitCount);
   }
 
+  /** A reply of this server never awaits an fsync. */
+  @Override
+  public boolean hasContactWithin(SessionId peer, Duration duration) {
+    return hasRepliedWithin(peer, duration);
+  }
+
   @Override
   public boolean hasRepliedWithin(SessionId peer, Duration duration) {
     return replyNanos.containsKey(peer)
