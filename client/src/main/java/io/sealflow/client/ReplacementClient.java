@@ -3,6 +3,7 @@ package io.sealflow.client;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.call.Done;
 import io.sealflow.protocol.control.AdminRequests.CorrectShards;
+import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
 import io.sealflow.protocol.control.ReplacementMessages.ReplacementStatus;
@@ -21,6 +22,7 @@ import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Sink;
+import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -201,7 +203,7 @@ public final class ReplacementClient {
         .getStatus()
         .thenCompose(
             status -> {
-              if (incompatibilities == null || status.alarms().isEmpty()) {
+              if (incompatibilities == null || !needsCorrection(change, status)) {
                 return CompletableFuture.completedFuture(null);
               }
               CompletableFuture<?> result =
@@ -232,6 +234,17 @@ public final class ReplacementClient {
                                           : correctStoppedShards(change, planned, timeout, false)
                                               .thenApply(done -> new Done())));
             });
+  }
+
+  /** A diverged shard need not reach the barrier if {@code change} removes its components. */
+  private static boolean needsCorrection(Change change, ClusterStatus status) {
+    List<Stage> stages = status.requireDeployment().topology().stages();
+    return status.alarms().stream()
+        .anyMatch(
+            alarm ->
+                !alarm.isDiverged()
+                    || stages.get(alarm.stage()).components().stream()
+                        .anyMatch(change.components::containsKey));
   }
 
   /** Waits until the workers have applied a decision, or until {@code deadlineNanos}. */

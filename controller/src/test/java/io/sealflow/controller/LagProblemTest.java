@@ -211,7 +211,8 @@ class LagProblemTest {
         false,
         0,
         false,
-        0);
+        0,
+        false);
   }
 
   private void commitSubscription(long offset) {

@@ -397,7 +397,8 @@ final class SimulatedControlPlane {
         isDelayingOutput,
         status.checkpointBytes(),
         status.isDeferringInput(),
-        status.stepSliceCount());
+        status.stepSliceCount(),
+        false);
   }
 
   private LogCloser startLogCoordinator(LeaderContext context, ProducerAdmission admission) {

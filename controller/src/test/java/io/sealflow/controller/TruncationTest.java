@@ -131,7 +131,8 @@ class TruncationTest {
                 false,
                 isLarge ? 1 << 30 : 1 << 20,
                 false,
-                0);
+                0,
+                false);
     WORKER_IDS.forEach(nodeId -> checkpoints.put(nodeId, new long[] {1, 1, 1}));
     cluster.runForSeconds(20);
     cluster.simulation.getNode(8).crash();

@@ -1,6 +1,7 @@
 package io.sealflow.worker;
 
 import io.sealflow.logclient.feed.Feeds;
+import io.sealflow.protocol.control.BarrierStatus;
 import io.sealflow.protocol.control.ShardStatus;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.RetainedState;
@@ -13,10 +14,12 @@ import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.RecordKey;
+import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
 import io.sealflow.worker.checkpoint.CheckpointStore;
+import io.sealflow.worker.handover.AbandonedShard;
 import io.sealflow.worker.handover.FinalCheckpoint;
 import io.sealflow.worker.handover.FinishedShard;
 import io.sealflow.worker.handover.ParentCopies;
@@ -24,6 +27,7 @@ import io.sealflow.worker.handover.ParentCopies.StagedFiles;
 import io.sealflow.worker.lookup.LookupServer;
 import io.sealflow.worker.lookup.TableReplica;
 import io.sealflow.worker.poison.VoteRecovery;
+import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.time.Duration;
@@ -55,6 +59,7 @@ final class LocalShards {
   private final ParentCopies parentCopies;
   private final Map<ShardId, ShardHost> hosts = new LinkedHashMap<>();
   private final Map<ShardId, FinishedShard> finishedShards = new LinkedHashMap<>();
+  private final Map<ShardId, AbandonedShard> abandonedShards = new LinkedHashMap<>();
   private final Map<ShardId, FinalCheckpoint> finalCheckpoints = new LinkedHashMap<>();
 
   /** The shards that were placed before this process registered, or at an earlier update. */
@@ -118,6 +123,38 @@ final class LocalShards {
             finishedShards.values().stream().map(FinishedShard::getStatus),
             hosts.values().stream().map(host -> host.getReport().getStatus()))
         .toList();
+  }
+
+  Stream<BarrierStatus> getAbandonedStatuses() {
+    return abandonedShards.values().stream()
+        .map(AbandonedShard::getStatus)
+        .filter(Objects::nonNull);
+  }
+
+  /** Closes the replicas that the running switch abandons. Returns whether this node has any. */
+  boolean closeAbandonedShards() {
+    for (ShardId id : List.copyOf(hosts.keySet())) {
+      if (isAbandoned(id)) {
+        ShardHost host = Objects.requireNonNull(hosts.remove(id));
+        Frontier frontier = host.getReport().getFrontier();
+        host.close();
+        host.getTransfer().releaseFiles();
+        addAbandonedShard(id, frontier, host.getReport().getCommittedOffsets());
+      }
+    }
+    return !abandonedShards.isEmpty();
+  }
+
+  private void addAbandonedShard(ShardId id, Frontier frontier, long[] committedOffsets) {
+    abandonedShards.put(
+        id, new AbandonedShard(createContext(id), resources.journal(), frontier, committedOffsets));
+  }
+
+  private boolean isAbandoned(ShardId id) {
+    Replacement replacement = metadata.getReplacement();
+    return replacement != null
+        && replacement.phase().isSwitching()
+        && replacement.abandonsStage(id.stage());
   }
 
   void onTick() {
@@ -189,18 +226,14 @@ final class LocalShards {
         Objects.requireNonNull(finishedShards.remove(id)).close();
       }
     }
+    abandonedShards.keySet().removeIf(id -> !isPlacedHere(id));
     parentCopies.updateCopies();
     for (ShardPlacement placement : metadata.getShardPlacements()) {
       ShardId id = new ShardId(placement.stage(), placement.shard());
       if (!isPlacedHere(id) || hosts.containsKey(id) || finishedShards.containsKey(id)) {
         continue;
       }
-      if (isActive(id)) {
-        startHost(pipeline, id);
-      } else {
-        int outputCount = createContext(id).getStage().outputs().size();
-        openFinishedShard(id, createStore(id), new long[outputCount]);
-      }
+      startShard(pipeline, id);
     }
     updateExistingShards();
     if (isRegistered) {
@@ -210,6 +243,24 @@ final class LocalShards {
       deletionTimer.cancel();
     }
     deletionTimer = node.loop().schedule(DELETION_DELAY, this::deleteRemovedShards);
+  }
+
+  private void startShard(CompiledPipeline pipeline, ShardId id) {
+    ShardContext context = createContext(id);
+    long[] noOffsets = new long[context.getStage().outputs().size()];
+    if (isActive(id) && isAbandoned(id)) {
+      if (!abandonedShards.containsKey(id)) {
+        addAbandonedShard(id, context.getInitialFrontier(), noOffsets);
+      }
+      return;
+    }
+    AbandonedShard abandoned = abandonedShards.remove(id);
+    if (isActive(id)) {
+      startHost(pipeline, id);
+    } else {
+      openFinishedShard(
+          id, createStore(id), abandoned == null ? noOffsets : abandoned.getCommittedOffsets());
+    }
   }
 
   private void startHost(CompiledPipeline pipeline, ShardId id) {

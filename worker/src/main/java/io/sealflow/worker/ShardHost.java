@@ -589,6 +589,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             replica,
             alarm,
             isPoisoned,
+            /* isDiverged= */ cause == null && !isPoisoned,
             cause == null ? poisonRecords::getStop : poisonRecords::getExceptionStop);
     // The engine may be on the call stack.
     if (replica != null) {

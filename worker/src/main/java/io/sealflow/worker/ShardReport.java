@@ -38,6 +38,9 @@ final class ShardReport {
   /** The wait for spill space after which the replica reports an alarm; about 5 s. */
   private static final int DISK_ALARM_TICKS = 32;
 
+  private static final String DIVERGENCE_REMEDY =
+      ". If two replicas of the shard have stopped, remove or rename its components with 'sealflow deploy --replace'";
+
   private final ShardContext context;
   private final CheckpointStore store;
   private final LogDependencies dependencies;
@@ -205,7 +208,8 @@ final class ShardReport {
         isDelayingOutput && state instanceof Running,
         manifest == null ? 0 : manifest.getSizeBytes(),
         state instanceof Running running && running.replica().isDeferringInput(),
-        state instanceof Running running ? running.replica().getStepSliceCount() : 0);
+        state instanceof Running running ? running.replica().getStepSliceCount() : 0,
+        state instanceof Stopped stopped && stopped.isDiverged());
   }
 
   Stream<ComponentState> getComponentStates(boolean includesKeys) {
@@ -306,7 +310,7 @@ final class ShardReport {
 
   private @Nullable String getAlarm(ShardState state) {
     if (state instanceof Stopped stopped) {
-      return stopped.alarm();
+      return stopped.alarm() + (stopped.isDiverged() ? DIVERGENCE_REMEDY : "");
     }
 
     return diskWaitTickCount >= DISK_ALARM_TICKS ? getDiskAlarm() : null;

@@ -97,6 +97,7 @@ sealed interface ShardState {
       @Nullable ShardReplica replica,
       String alarm,
       boolean isPoisoned,
+      boolean isDiverged,
       Supplier<@Nullable PoisonStop> stop)
       implements ShardState {}
 }

@@ -215,7 +215,10 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
 
   @Override
   public List<BarrierStatus> getBarrierStatuses() {
-    return getBarriers().map(BarrierParticipant::getStatus).filter(Objects::nonNull).toList();
+    return Stream.concat(
+            getBarriers().map(BarrierParticipant::getStatus).filter(Objects::nonNull),
+            shards.getAbandonedStatuses())
+        .toList();
   }
 
   /** Returns this node's part in the running reshardings, with the sequence number 0. */
@@ -260,8 +263,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
       shards.closeEndedShards();
     }
     boolean hasReshardingChanged = change.affects(RecordKey.Kind.RESHARDING);
+    boolean hasAbandonedShards =
+        change.affects(RecordKey.Kind.REPLACEMENT) && shards.closeAbandonedShards();
     if (hasVersionChanged
         || hasReshardingChanged
+        || hasAbandonedShards
         || change.affects(RecordKey.Kind.SHARD_PLACEMENT)) {
       hasPlacementChanged = true;
       node.loop().execute(this::updateShards);

@@ -78,6 +78,7 @@ final class ShardReporter {
         status.isDelayingOutput(),
         status.checkpointBytes(),
         false,
-        0);
+        0,
+        status.isDiverged());
   }
 }

@@ -37,7 +37,8 @@ public final class StatusRedaction {
         status.alarms().stream()
             .map(
                 alarm ->
-                    new ClusterStatus.Alarm(alarm.stage(), alarm.shard(), alarm.nodeId(), ALARM))
+                    new ClusterStatus.Alarm(
+                        alarm.stage(), alarm.shard(), alarm.nodeId(), ALARM, alarm.isDiverged()))
             .toList(),
         status.featureLevel());
   }
@@ -83,6 +84,7 @@ public final class StatusRedaction {
         false,
         0,
         shard.isDeferringInput(),
-        shard.stepSliceCount());
+        shard.stepSliceCount(),
+        shard.isDiverged());
   }
 }

@@ -1,7 +1,5 @@
 package io.sealflow.controller.ratis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sealflow.controller.ratis.RatisMessages.Ping;
 import io.sealflow.controller.ratis.RatisMessages.Pong;
 import io.sealflow.protocol.env.NodeContext;
@@ -11,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pings the other controllers, and scales the consensus timeouts to the slowest round trip or disk,

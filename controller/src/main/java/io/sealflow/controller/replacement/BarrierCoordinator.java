@@ -208,14 +208,15 @@ public final class BarrierCoordinator {
    */
   private boolean shouldAwaitBacklog(Replacement replacement) {
     return getElapsed().toMillis() < replacement.timeout().durationMillis()
-        && !metadata.getActivePlacements().stream().allMatch(reports::isCaughtUp);
+        && !BarrierDrain.getDrainedPlacements(metadata, replacement).stream()
+            .allMatch(reports::isCaughtUp);
   }
 
   /** A switch restarts every rebuild, so under frequent replacements a long one would never end. */
   private boolean shouldAwaitRebuild(Replacement replacement) {
     boolean isWithinTimeout = getElapsed().toMillis() < replacement.timeout().durationMillis();
     long sinceNanos = context.getLoop().getMonotonicNanos() - REBUILD_PROGRESS_TIMEOUT.toNanos();
-    return metadata.getActivePlacements().stream()
+    return BarrierDrain.getDrainedPlacements(metadata, replacement).stream()
         .filter(shardReports::hasIncompleteReplica)
         .anyMatch(
             placement ->
@@ -293,6 +294,8 @@ public final class BarrierCoordinator {
     BarrierDrain drain = new BarrierDrain(metadata, reports, replacement);
     String awaited = drain.findAwaited(BarrierStatus.State.CHECKPOINTED);
     awaited = awaited == null ? findUnreportedLog(replacement.barrier()) : awaited;
+    AbandonedLogs abandonedLogs = new AbandonedLogs(metadata, reports, replacement);
+    awaited = awaited == null ? abandonedLogs.findAwaited() : awaited;
     if (awaited == null && !shouldAwaitThirdCheckpoints(drain)) {
       String cancelReason = activator.findOutdatedCheck(replacement);
       if (cancelReason != null) {
@@ -300,7 +303,10 @@ public final class BarrierCoordinator {
         return null;
       }
       writtenLogs.forEach(log -> transaction.require(RecordKey.ofWrittenLog(log)));
-      activator.activateVersion(replacement, transaction);
+      List<LogEnd> outputEnds =
+          Stream.concat(replacement.outputEnds().stream(), abandonedLogs.getEnds().stream())
+              .toList();
+      activator.activateVersion(replacement.withOutputEnds(outputEnds), transaction);
     }
     return awaited;
   }

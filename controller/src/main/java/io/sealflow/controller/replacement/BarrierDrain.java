@@ -36,6 +36,7 @@ final class BarrierDrain {
   private final Topology topology;
   private final BarrierReports reports;
   private final Barrier barrier;
+  private final List<ShardPlacement> placements;
   private final Map<LogId, LogEnd> ends = new TreeMap<>();
 
   /** Takes the output ends from {@code replacement} if it has fixed them, else from the reports. */
@@ -44,10 +45,11 @@ final class BarrierDrain {
     this.reports = reports;
     topology = metadata.getVersions().topology();
     barrier = replacement.barrier();
+    placements = getDrainedPlacements(metadata, replacement);
     Stream<LogEnd> known =
         replacement.phase() == Replacement.Phase.CHECKPOINTING
             ? replacement.outputEnds().stream()
-            : metadata.getActivePlacements().stream()
+            : placements.stream()
                 .flatMap(placement -> reports.getStatuses(placement).stream())
                 .filter(status -> status.state() != BarrierStatus.State.PAUSED)
                 .flatMap(status -> status.outputs().stream());
@@ -58,6 +60,14 @@ final class BarrierDrain {
             known,
             metadata.getVersions().getParentEnds(metadata.getVersions().getActive()).stream())
         .forEach(end -> ends.merge(end.log(), end, BinaryOperator.maxBy(order)));
+  }
+
+  /** Returns the shards that must reach the barrier of {@code replacement}. */
+  static List<ShardPlacement> getDrainedPlacements(
+      ClusterMetadata metadata, Replacement replacement) {
+    return metadata.getActivePlacements().stream()
+        .filter(placement -> !replacement.abandonsStage(placement.stage()))
+        .toList();
   }
 
   static String describeShard(Topology topology, ShardPlacement placement) {
@@ -71,14 +81,14 @@ final class BarrierDrain {
 
   /** Returns whether a replica has drained, but has yet to finish its checkpoint. */
   boolean hasPendingCheckpoint() {
-    return metadata.getActivePlacements().stream()
+    return placements.stream()
         .flatMap(placement -> reports.getStatuses(placement).stream())
         .anyMatch(status -> status.state() == BarrierStatus.State.DRAINED && isAtEnds(status));
   }
 
   /** Returns a shard that lacks two replicas in {@code state} at the ends of all logs, or null. */
   @Nullable String findAwaited(BarrierStatus.State state) {
-    for (ShardPlacement placement : metadata.getActivePlacements()) {
+    for (ShardPlacement placement : placements) {
       long count =
           reports.getStatuses(placement).stream()
               .filter(status -> status.state().compareTo(state) >= 0 && isAtEnds(status))

@@ -248,7 +248,9 @@ public final class ReplacementService {
     } catch (IllegalArgumentException refusal) {
       throw new ControlException(Code.INVALID_REQUEST, String.valueOf(refusal.getMessage()));
     }
-    requireRunningShards();
+    List<Integer> abandonedStages =
+        AbandonedStages.selectStages(metadata, shardReports, request.components().keySet());
+    requireRunningShards(abandonedStages);
     requireNoWriterOfRemovedSources(next.version(), transaction);
     requireRecordsOfNewTables(request.components(), transaction);
     transaction.put(
@@ -264,15 +266,21 @@ public final class ReplacementService {
             Barrier.ORIGIN,
             List.of(),
             "",
-            keepsSkips));
+            keepsSkips,
+            abandonedStages));
     return new Done();
   }
 
-  /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
   void requireRunningShards() {
+    requireRunningShards(List.of());
+  }
+
+  /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
+  private void requireRunningShards(List<Integer> abandonedStages) {
     Set<List<Integer>> shardsWithAlarm = new HashSet<>();
     for (ClusterStatus.Alarm alarm : shardReports.getAlarms()) {
       if (metadata.getVersions().getActive().stages().contains(alarm.stage())
+          && !abandonedStages.contains(alarm.stage())
           && !shardsWithAlarm.add(List.of(alarm.stage(), alarm.shard()))) {
         throw new ControlException(
             Code.CONFLICT, "a stopped shard cannot reach the barrier: " + alarm.message());

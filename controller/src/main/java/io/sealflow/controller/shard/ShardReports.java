@@ -94,7 +94,11 @@ public final class ShardReports {
         if (alarm != null) {
           alarms.add(
               new ClusterStatus.Alarm(
-                  placement.stage(), placement.shard(), report.nodeId(), alarm));
+                  placement.stage(),
+                  placement.shard(),
+                  report.nodeId(),
+                  alarm,
+                  report.status().isDiverged()));
         }
       }
     }

@@ -36,7 +36,7 @@ class StatusRedactionTest {
             List.of(),
             List.of(source),
             1,
-            List.of(new ClusterStatus.Alarm(0, 0, 1, FAILURE)),
+            List.of(new ClusterStatus.Alarm(0, 0, 1, FAILURE, false)),
             4);
 
     ClusterStatus redacted = StatusRedaction.redactFor(LIMITED, status);

@@ -2,7 +2,6 @@ package io.sealflow.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.wire.Message;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forked histories, interrupted restarts, stalled disks and long logs. */
@@ -186,10 +186,13 @@ class RatisRecoveryTest extends RatisGroupFixture {
 
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true"})
-  void theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds(boolean isLeaderSlow, boolean areFollowersSlow) {
+  void theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds(
+      boolean isLeaderSlow, boolean areFollowersSlow) {
     verifyAllNodes();
     ThreadedController leader = group.get(findLeader());
-    group.values().stream().filter(node -> node.equals(leader) ? isLeaderSlow : areFollowersSlow).forEach(node -> node.setSyncDelay(Duration.ofSeconds(3)));
+    group.values().stream()
+        .filter(node -> node.equals(leader) ? isLeaderSlow : areFollowersSlow)
+        .forEach(node -> node.setSyncDelay(Duration.ofSeconds(3)));
 
     for (int round = 0; round < 2; round++) {
       assertThat(leader.proposeValue(nextValue++).join()).isTrue();

@@ -14,6 +14,7 @@ import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.metadata.Resharding;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.RecordCodec;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -85,7 +86,9 @@ public final class BarrierReporter {
     Replacement replacement = metadata.getReplacement();
     if (replacement != null && !replacement.phase().isFinished()) {
       BarrierReport report = createReport(replacement);
-      sendIfDue(RecordCodec.of(BarrierReport.class).encode(report), report::withSequence);
+      sendIfDue(
+          RecordCodec.of(BarrierReport.class).encode(report, SoftwareRelease.CURRENT.maxLevel()),
+          report::withSequence);
     } else if (!Resharding.getRunning(metadata).isEmpty()) {
       ReshardingReport report = sources.resharding.get();
       if (report != null) {

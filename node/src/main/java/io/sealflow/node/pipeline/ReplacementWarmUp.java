@@ -52,7 +52,8 @@ public final class ReplacementWarmUp {
                 new Barrier(0, List.of(new long[1])),
                 List.of(new LogEnd(new LogGroup(LogGroup.Kind.OUTPUT, 0).getLog(0), 0, 0)),
                 "",
-                false));
+                false,
+                List.of()));
     copyRecord(Handover.class, new Handover(Map.of("", SealMap.EMPTY), components));
     copyRecord(
         BarrierReport.class,

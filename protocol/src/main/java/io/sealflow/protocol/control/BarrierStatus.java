@@ -2,6 +2,7 @@ package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.Replacement;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param step the last step that it has applied or skipped; ignored if it reads no steps
  * @param outputs the end of each of its output logs; ignored in the state PAUSED
  * @param failure why the replacement must be cancelled, or null
+ * @param tails the computed logs of a replica whose stage the replacement abandons; otherwise empty
  */
 public record BarrierStatus(
     int stage,
@@ -20,7 +22,8 @@ public record BarrierStatus(
     List<ShardStatus.GroupOffsets> inputs,
     long step,
     List<LogEnd> outputs,
-    @Nullable String failure) {
+    @Nullable String failure,
+    @SinceRevision(5) List<LogTail> tails) {
   /** Each state implies the earlier ones. */
   public enum State {
     /** It reads no source beyond {@code inputs} until it knows the barrier or a cancellation. */

@@ -98,6 +98,15 @@ public record ClusterStatus(
   /** What the known marks allow to close, and a part of what steps have closed. */
   public record PendingStep(SealMap closable, SealMap closed) {}
 
-  /** Why a shard replica has stopped. */
-  public record Alarm(int stage, int shard, int nodeId, String message) {}
+  /**
+   * Why a shard replica has stopped.
+   *
+   * @param isDiverged see {@link ShardStatus#isDiverged}
+   */
+  public record Alarm(
+      int stage,
+      int shard,
+      int nodeId,
+      String message,
+      @SinceRevision(value = 5, isOptional = true) boolean isDiverged) {}
 }

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param isDeferringInput whether it has committed all output that it can produce without a further
  *     step, and leaves the rest of its input in the logs to save memory or disk space
  * @param stepSliceCount rises while it works on a step, which can take minutes with a large state
+ * @param isDiverged whether it has stopped because its output is not deterministic
  */
 public record ShardStatus(
     int stage,
@@ -55,7 +56,8 @@ public record ShardStatus(
     boolean isDelayingOutput,
     long checkpointBytes,
     @SinceRevision(value = 5, isOptional = true) boolean isDeferringInput,
-    @SinceRevision(value = 5, isOptional = true) long stepSliceCount) {
+    @SinceRevision(value = 5, isOptional = true) long stepSliceCount,
+    @SinceRevision(value = 5, isOptional = true) boolean isDiverged) {
   /** Creates a status whose outputs depend on no cuts. */
   public ShardStatus(
       int stage,
@@ -88,7 +90,8 @@ public record ShardStatus(
         false,
         0,
         false,
-        0);
+        0,
+        false);
   }
 
   /**

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelReason empty unless the phase is CANCELLED
  * @param keepsSkips whether the skips of poison records continue, as in an automatic switch of
  *     rules
+ * @param abandonedStages the stages of the active version that end where they stand, because a
+ *     shard has diverged. {@code outputEnds} has their logs only after the activation
  */
 public record Replacement(
     long id,
@@ -35,7 +37,8 @@ public record Replacement(
     Barrier barrier,
     List<LogEnd> outputEnds,
     String cancelReason,
-    @SinceRevision(value = PoisonDecisions.INHERITANCE_LEVEL, isOptional = true) boolean keepsSkips)
+    @SinceRevision(value = PoisonDecisions.INHERITANCE_LEVEL, isOptional = true) boolean keepsSkips,
+    @SinceRevision(5) List<Integer> abandonedStages)
     implements MetadataRecord {
   public static final RecordKey KEY = RecordKey.of(RecordKey.Kind.REPLACEMENT, 0, 0);
 
@@ -74,6 +77,10 @@ public record Replacement(
     return KEY;
   }
 
+  public boolean abandonsStage(int stage) {
+    return abandonedStages.contains(stage);
+  }
+
   public Replacement withPause(long wallClockMillis) {
     Timeout started = new Timeout(timeout.durationMillis, wallClockMillis);
     return copyWith(Phase.PAUSING, started, barrier, outputEnds, cancelReason);
@@ -109,6 +116,7 @@ public record Replacement(
         newBarrier,
         ends,
         reason,
-        keepsSkips);
+        keepsSkips,
+        abandonedStages);
   }
 }

@@ -192,7 +192,8 @@ public final class BarrierParticipant {
         context.getInputOffsets(frontier),
         frontier.step(),
         context.getLogEnds(target.getOutputPositions()),
-        getFailure());
+        getFailure(),
+        List.of());
   }
 
   private List<String> findSettledComponents(Replacement replacement) {
