@@ -9,5 +9,5 @@ The journals filled two or three entries short of it, because the subscriptions 
 
 **Cost.** After a restore, a journal can exceed its budget by the output between a checkpoint and the restore point.
 
-**Test.** That seed passes with only this change applied to that commit, and fails without it. Later commits have another schedule, so no test guards the fix:
-three directed tests, which restored with a smaller budget, passed without it too.
+**Test.** That seed passes with only this change applied to that commit, but later commits have another schedule. Three directed tests, which restored with a smaller budget, passed without the fix.
+`RestoredLogEndTest.consumerOpensAtItsCursorAlthoughTheJournalIsFullBeforeIt` fails without it. It also captures the point while the workers recover, so that [the archive lacks the entries](bug-early-log-end.md#after-a-restore).

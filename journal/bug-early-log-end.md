@@ -15,3 +15,25 @@ so `hasCaughtUp` was true without it. Tables decide their freshness by the same 
 A first directed test passed too, because it also kept the empty replica from copying the lagging one's checkpoint.
 
 **Test.** `ConsumerBoundsTest.doesNotCatchUpAtTheEndOfALaggingAndARestartedReplica`. One of its eight cases failed; written logs were right.
+
+## After a restore
+
+A lead from a model-run review, reproduced by a directed simulation.
+
+**Symptom.** A restore point was captured while all workers had just restarted. After a restore from it, `hasCaughtUp` was true with 4 to 19 of 20 records that had been delivered before the point.
+
+**Cause.** Such a point holds only the entries that were committed again, and a bound of the delivered ones. A restored checkpoint has no file of votes, so its history was `UNVERIFIED`.
+All three journals ended at the same early offset, which completed the recovery. `skip-record` rests on the same recovery.
+
+**Fix.** The bound counts like a peer's stored offset. A replica below it reports no end until it has reached it or has processed the input that existed at its start.
+
+| Rejected | Why |
+|---|---|
+| Report no end below the bound | The bound may include entries that no second replica had, and that a skip removes. The log would never have an end |
+| Count every restored replica as `LOST` | A shard that was stopped at a poison record at the restore point could never skip it |
+
+**Wrong guess: any restore shows it.** 30 seeds passed, because an ordinary point holds every committed entry, and a replica recovers up to its journal's end.
+
+**What remains, by reading.** If the only two replicas that answer a capture are an empty and a lagging one, the bound itself is too low. No record is lost, because the point has the input.
+
+**Test.** `RestoredLogEndTest.consumerCatchesUpOnlyAfterAllDeliveredRecords`; 3 of its 12 seeds failed.

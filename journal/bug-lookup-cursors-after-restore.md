@@ -11,6 +11,8 @@ a valid cursor that a lookup refused (`simulate --archive`, seed 32).
 
 **Test.** `LookupAcrossRestoreTest` keeps that commit from the table.
 
+A consumer's cursor that has lost only markers is accepted (`consumerCursorThatHasLostOnlyMarkersIsAccepted`). That of an answer does not tell where its last record lies, so it is refused, with a cursor to continue from.
+
 ## A cursor from after a resharding
 
 Another independent model-run test passed a cursor to a gateway that was cut off during a resharding, and got `INVALID_CURSOR`. A position in the latest timeline counts as contained even if the local metadata has not reached it,

@@ -39,6 +39,7 @@ final class AssembledCluster {
   private final Map<Integer, NodeSpec> changedSpecs = new TreeMap<>();
   private InMemoryConsensusGroup consensus = new InMemoryConsensusGroup(3);
   private WorkerSettings workerSettings;
+  private JournalSettings journalSettings;
   private boolean upgradesRules = true;
   private Function<NodeSpec, @Nullable ArchiveConfiguration> archives = _ -> null;
 
@@ -67,6 +68,7 @@ final class AssembledCluster {
     this.simulation = simulation;
     this.nodes = nodes;
     this.workerSettings = workerSettings;
+    this.journalSettings = journalSettings;
 
     for (NodeSpec node : nodes) {
       simulation.addNode(
@@ -81,7 +83,7 @@ final class AssembledCluster {
                           consensus::createMember,
                           compilers.apply(node),
                           context.loop(),
-                          journalSettings,
+                          this.journalSettings,
                           this.workerSettings,
                           FeedServer.DEFAULT_PEERS_PER_TICK,
                           upgradesRules
@@ -126,6 +128,11 @@ final class AssembledCluster {
   /** Takes effect at the next start of each worker. */
   void setCallbackTimeout(Duration timeout) {
     workerSettings = workerSettings.withCallbackTimeout(timeout);
+  }
+
+  /** Takes effect at the next start of each node. */
+  void setJournalSettings(JournalSettings settings) {
+    journalSettings = settings;
   }
 
   /** Lets {@code node} keep running on its disk when a backup is restored. */

@@ -10,10 +10,12 @@ import io.sealflow.client.LookupAnswer;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
+import io.sealflow.client.SinkConsumer;
 import io.sealflow.client.SinkTable;
 import io.sealflow.protocol.control.MetadataMessages.MetadataUpdate;
+import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,8 +42,7 @@ class LookupAcrossRestoreTest {
   private Cursor lostCursor;
   private Cursor laterCursor;
 
-  @BeforeEach
-  void restoreAndExtendLogs() {
+  private void restoreAndExtendLogs() {
     cluster.deployPipeline(PIPELINE);
     survivingTable = openTable();
     Producer producer = openProducer();
@@ -73,6 +74,7 @@ class LookupAcrossRestoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostCursorIsRefused(boolean hasEarlierAnswer) {
+    restoreAndExtendLogs();
     SinkTable table = openTable();
     if (hasEarlierAnswer) {
       waitForBalance(table, 110);
@@ -83,17 +85,53 @@ class LookupAcrossRestoreTest {
 
   @Test
   void clientThatHasSeenLostRecordIsRefused() {
+    restoreAndExtendLogs();
+
     assertRefusesLookup(survivingTable);
   }
 
   @Test
   void cursorWithinRestorePointIsAccepted() {
+    restoreAndExtendLogs();
+
     waitForBalance(openTable().withCursor(restoredCursor), 110);
   }
 
   @Test
   void cursorWithLostMetadataVersionAndRestoredOffsetsIsAccepted() {
+    restoreAndExtendLogs();
+
     waitForBalance(openTable().withCursor(laterCursor), 110);
+  }
+
+  /** Unlike the cursor of an answer, that of a consumer tells where its last record lies. */
+  @Test
+  void consumerCursorThatHasLostOnlyMarkersIsAccepted() {
+    cluster.deployPipeline(
+        PIPELINE
+            .replace("amount: int64}", "amount: int64, time: timestamp}\n    seal: [time]")
+            .replace("emit: running, ", "")
+            .replace("by: [card_id]", "by: [card_id, time]"));
+    Producer producer = openProducer();
+    cluster.waitFor(producer.send(List.of(7L, 100L, 0L)));
+    cluster.waitFor(producer.seal(1000));
+    waitForBalance(openTable(), 100);
+    cluster.createBackup();
+    cluster.store.setReachable(false);
+    cluster.waitFor(producer.seal(2000));
+    List<LogPosition> ends =
+        cluster.waitFor(cluster.client.getAdminClient().waitUntilDrained(ArchivedCluster.TIMEOUT));
+    SinkConsumer consumer =
+        cluster.waitFor(cluster.client.openConsumer(ConsumerOptions.of("balances")));
+    cluster.waitUntil(
+        () -> HourlyTotalsJob.pollBatch(consumer) == null && consumer.hasReached(ends));
+    Cursor markerCursor = consumer.getCursor();
+
+    cluster.restoreNodes();
+
+    ArchiveRestore restore = ArchiveRestore.findLatest(cluster.nodes.getMetadata());
+    assertThat(restore.containsPositions(ends)).isFalse();
+    waitForBalance(openTable().withCursor(markerCursor), 100);
   }
 
   private void assertRefusesLookup(SinkTable table) {

@@ -45,7 +45,10 @@ final class ComputedLog implements OutputLog {
   private final LogRepair repair;
   private final boolean isOnOrderedCycle;
 
-  /** The end of the log at the latest restore from the archive, or 0. */
+  /**
+   * A bound of the entries that had been delivered at the latest restore point from which the
+   * cluster was restored, or 0. The archive may lack the last of them, and a log may never reach it.
+   */
   private final long restoredEndOffset;
 
   private final Map<Integer, PeerVotes> votesByPeer = new TreeMap<>();
@@ -209,10 +212,17 @@ final class ComputedLog implements OutputLog {
         && !histories.stream().allMatch(VoteHistory.COMPLETE::equals)) {
       return Long.MAX_VALUE;
     }
-    return votesByPeer.values().stream()
-        .mapToLong(PeerVotes::getMinJournalEndOffset)
-        .max()
-        .orElse(Long.MAX_VALUE);
+    long peerOffset =
+        votesByPeer.values().stream()
+            .mapToLong(PeerVotes::getMinJournalEndOffset)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return Math.max(peerOffset, restoredEndOffset);
+  }
+
+  /** Returns whether the replicas from before a restore may have delivered later entries. */
+  boolean isBeforeRestoredEnd() {
+    return committedOffset < restoredEndOffset;
   }
 
   @Override

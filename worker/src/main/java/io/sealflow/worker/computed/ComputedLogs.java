@@ -99,9 +99,19 @@ public final class ComputedLogs implements CommittedLogs {
   }
 
   public void setVoteHistory(LogId log, VoteHistory history) {
-    if (voteHistories.put(log, history) == VoteHistory.LOST && history == VoteHistory.COMPLETE) {
+    if (history == VoteHistory.COMPLETE && mayLackDeliveredEntries(log)) {
       recomputedOffsets.put(log, getStoredOffset(log));
     }
+    voteHistories.put(log, history);
+  }
+
+  private boolean mayLackDeliveredEntries(LogId log) {
+    ComputedLog computed = logs.get(log);
+    return switch (getVoteHistory(log)) {
+      case LOST -> true;
+      case UNVERIFIED -> computed != null && computed.isBeforeRestoredEnd();
+      case COMPLETE -> false;
+    };
   }
 
   VoteHistory getVoteHistory(LogId log) {
@@ -149,7 +159,7 @@ public final class ComputedLogs implements CommittedLogs {
 
   @Override
   public boolean hasLostVotes(LogId log) {
-    return getVoteHistory(log) == VoteHistory.LOST
+    return mayLackDeliveredEntries(log)
         || getCommittedOffset(log) < recomputedOffsets.getOrDefault(log, 0L);
   }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>The replica has processed all input that existed at its start.
  *   <li>It has computed all entries that both peers hold, and either no replica's history is {@link
  *       VoteHistory#LOST} or both peers' are {@link VoteHistory#COMPLETE}. The other voter for each
- *       entry is then among them, even if one further disk is an undetected copy.
+ *       entry is then among them, even if one further disk is an undetected copy. The end of a log
+ *       at a restore point counts like that of a peer.
  * </ul>
  */
 public final class VoteRecovery {
