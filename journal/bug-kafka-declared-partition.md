@@ -43,3 +43,20 @@ An independent test of that rule found that a server `us-west-2` now held the wi
 **Wrong guess: every such name can wait.** A source that declares nothing has the producer `0`, and its users open other names. That lone `0` expires as before. So a single partition beside other producers must be declared together with them, or have a prefix.
 
 **Test.** `UnopenedMemberTest.staysWhileOnlyProducersOfOtherPrefixesHaveOpened`.
+
+## The lone default producer: no fix
+
+`default-producer-expires-before-opening` has a source that declares no producer. `web` opens it and seals a window W.
+
+1. In run A, `web` is the only producer that the source ever gets. The manual of every release lets it join, so W must be delivered at some time T.
+2. Run B is the same up to T. Then an import starts, whose partition has a record of W.
+
+The pipeline file, the metadata and every message are equal up to T, so no stored fact tells B from A: the import's command has not been typed yet. Each safe default fails in A or comes too late for B:
+
+| Default | Result |
+|---|---|
+| `0` waits until it opens | A never closes a window. That was [a regression](bug-absent-producer-never-expires.md) once |
+| Refuse `web` until the source declares it | A stops at the upgrade |
+| The import stops instead of writing dead letters | W has been delivered without the record all the same, and the partition's later records wait too |
+
+B's record is refused with `WINDOW_SEALED`, and stays in the topic and among the dead letters. Declaring both producers gives the cluster the missing fact.

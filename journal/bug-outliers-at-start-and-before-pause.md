@@ -25,6 +25,27 @@ A second measured the gaps only after the first confirmed time, so it knew none 
 
 **Cost.** A dense feed that ends with a single far event closes its last windows only when the pause is as long as that jump, or at the end of its input. An independent test showed that for ten correct records after a night's gap, which wait 16 hours or for further records. It is kept, because `sealflow seal` ends such a wait and nothing undoes a loss. A new session does not know the gaps of the earlier one, so its first jump needs a successor.
 
-**What remains.** 64 outliers before a pause, 2,048 without one, or a pause as long as the jump count as progress. So do outliers that are the very first events of a slow feed. Some such limit must exist.
-
 **Test.** `ConfirmedEventTimeTest` draws the lateness, batches, bursts and pauses.
+
+## A burst of outliers before a pause
+
+Found by an independent model-run test: 64 outliers, a day ahead, and then a pause made 1,000 successors late. Reading the rule showed a second way: n outliers that kept arriving for 30 s / n counted without any pause, so 100 in 0.3 s did.
+
+**Cause.** Both rules took the number of events as evidence, whatever the size of the jump. A sender with a wrong clock supplies any number.
+
+**Fix.** A vote ends early only if something explains its jump: the clock, or the gaps of the feed. Otherwise it needs 4,096 events, or arrivals for the whole 30 s.
+
+| Removing both rules alone would have broken | So |
+|---|---|
+| A sparse backlog in a new session, which knows no gaps | From 64 events on, the lower quartile of the vote's own gaps counts too. Equal times, a constant offset and arbitrary times have none that explains a jump |
+| A live feed after an outage, whose seal would wait 30 s | While events keep arriving, the pause before the vote counts as clock time |
+
+**Cost.** A dense backlog that ends with fewer than 4,096 events after an unusual gap keeps its last windows open, until the pause is as long as the gap, `flushAutoSeal()` or `sealflow seal`.
+A slow replay waits up to 30 s at such a gap.
+
+**What remains, and why.** 2,048 outliers, a burst of 30 s, a pause as long as the jump, or outliers that are half of all events count as progress (`many-outliers-make-successors-late`).
+Take a backlog A with a night's gap and n events after it, and a feed B with the same events, which then returns to the evening. Until the return, the producer gets the same calls.
+If no n confirmed the jump, A would close no window for as long as the gap lasts, and its open windows would grow with the whole backlog. For any n that does, B's later events are refused.
+No stored fact separates them, because the difference lies in events that have not been sent.
+
+**Test.** `ConfirmedEventTimeTest.burstOfOutliersBeforeAPauseMakesNoSuccessorLate`, whose 200 seeds failed.

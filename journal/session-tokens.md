@@ -31,6 +31,9 @@ A guard was built all the same: a request without a token was refused if it held
 It was withdrawn, because equal records are ordinary input. Requiring a token after a `GET` would let a monitor's `GET` stop a producer, and requiring it always would stop every program without a `PUT`.
 `system-tests/known-bugs/renumbered-request-saves-twice` runs both clients, and is expected to fail.
 
+No stored fact helps either. Both clients send the `GET`, so recording it gives the same state. Refusing a `POST` whose connection is older than the `GET` refuses client 2 if it has a connection pool,
+and misses client 1 behind a proxy that connects late. The fact that is missing, whether (0: b) and (1: b) are one event, exists only in the client.
+
 **Removal.** A removed name rejoined with its old token, although its Java session would have been fenced. A removal now replaces the token's nonce. Raising the epoch could collide with an opening that has been issued the next one.
 A name that was never opened has no token to end, and its `POST` equals that of a new name.
 

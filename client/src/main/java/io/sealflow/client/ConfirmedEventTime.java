@@ -15,14 +15,16 @@ import java.util.function.IntToLongFunction;
  */
 public final class ConfirmedEventTime {
   /**
-   * A vote of n events ends once they have kept arriving for an n-th of this time, if no event
-   * waits. A pause counts too if the jump fits the {@link FeedHistory}, because a feed that ends
-   * with a jump would otherwise leave its windows open.
+   * A vote ends once its events have kept arriving for this time, if no event waits. If the jump
+   * fits the {@link FeedHistory}, a vote of n events ends an n-th of this time after its start,
+   * because a feed that ends with a jump would otherwise leave its windows open.
    */
   public static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
 
   /** The write time of an event that has none. */
   public static final long NO_WRITE_TIME = SealMap.OPEN;
+
+  private static final long NO_ARRIVAL = Long.MIN_VALUE;
 
   private final FutureTimes futureTimes = new FutureTimes();
   private final FeedHistory history;
@@ -34,6 +36,10 @@ public final class ConfirmedEventTime {
   private long firstCurrentTime = SealMap.CLOSED;
 
   private boolean hasOnlyCurrentEvents = true;
+  private long lastArrivalMillis = NO_ARRIVAL;
+
+  /** How long no event had arrived before the first event of the vote. */
+  private long pauseBeforeVoteMillis;
 
   /** Whether the last event that was not in the future had happened before it was written. */
   private boolean areWriteTimesBounds;
@@ -123,10 +129,13 @@ public final class ConfirmedEventTime {
       return false;
     }
     long timeoutMillis = VOTE_TIMEOUT.toMillis() / voteCount;
-    long startMillis = filter.getVoteStartMillis();
-    return nowMillis - startMillis >= timeoutMillis
-        && (filter.getLastVoteMillis() - startMillis >= timeoutMillis
-            || history.isJumpPlausible(filter, nowMillis - startMillis));
+    long elapsedMillis = nowMillis - filter.getVoteStartMillis();
+    long arrivalMillis = filter.getLastVoteMillis() - filter.getVoteStartMillis();
+    // A pause before the jump explains it only if events keep arriving after it.
+    long pauseMillis = arrivalMillis >= timeoutMillis ? pauseBeforeVoteMillis : 0;
+    return elapsedMillis >= timeoutMillis
+        && (arrivalMillis >= VOTE_TIMEOUT.toMillis()
+            || history.isJumpPlausible(filter, pauseMillis + elapsedMillis));
   }
 
   private void handleClockChange(long nowMillis) {
@@ -149,6 +158,13 @@ public final class ConfirmedEventTime {
     areWriteTimesBounds = !isAfterWrite;
     boolean isCurrent = time >= subtractLateness(nowMillis);
     history.addEvent(time);
+    if (filter.getVoteCount() == 0 && lastArrivalMillis != NO_ARRIVAL) {
+      pauseBeforeVoteMillis = Math.max(0, nowMillis - lastArrivalMillis);
+    } else if (filter.getVoteCount() == 0 && isCurrent) {
+      // The clock explains any jump from the seal of an earlier session.
+      pauseBeforeVoteMillis = nowMillis;
+    }
+    lastArrivalMillis = nowMillis;
     boolean isFeedCurrent =
         firstCurrentTime != SealMap.CLOSED && filter.getConfirmedTime() >= firstCurrentTime;
     if (isCurrent && isFeedCurrent) {

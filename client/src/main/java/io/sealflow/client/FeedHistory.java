@@ -8,8 +8,8 @@ import java.util.Arrays;
  * nothing about the jump, so this history decides whether it counts. Not thread-safe.
  */
 final class FeedHistory {
-  /** A jump that this many events confirm counts after a pause, whatever its size. */
-  private static final int SUFFICIENT_VOTE_COUNT = 64;
+  /** From this size on, the gaps within a vote show how sparse the feed has become. */
+  private static final int MIN_GAP_SAMPLE_COUNT = 64;
 
   /** An ordinary gap between two events is at most this many times the average one. */
   private static final int MAX_GAP_FACTOR = 8;
@@ -33,18 +33,19 @@ final class FeedHistory {
     eventCount++;
   }
 
-  /** Returns whether the vote of {@code filter}, begun {@code elapsedMillis} ago, may end. */
+  /** Returns whether the vote of {@code filter} may end, after {@code elapsedMillis} of the clock. */
   boolean isJumpPlausible(OutlierFilter filter, long elapsedMillis) {
     int voteCount = filter.getVoteCount();
     long earlierCount = eventCount - voteCount;
     long confirmedTime = filter.getConfirmedTime();
-    if (confirmedTime == SealMap.OPEN
-        || voteCount >= SUFFICIENT_VOTE_COUNT
-        || (!hasEarlierSession && voteCount >= earlierCount)) {
+    if (confirmedTime == SealMap.OPEN || (!hasEarlierSession && voteCount >= earlierCount)) {
       return true;
     }
     double jumpMillis = (double) filter.findVotedTime() - confirmedTime;
     double gapMillis = computeAverageGapMillis(confirmedTime, earlierCount);
+    if (voteCount >= MIN_GAP_SAMPLE_COUNT) {
+      gapMillis = Math.max(gapMillis, filter.findLowerQuartileGapMillis());
+    }
     return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * gapMillis * voteCount;
   }
 

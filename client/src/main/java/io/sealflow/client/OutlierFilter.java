@@ -65,6 +65,17 @@ public final class OutlierFilter {
     return Math.min(findMedianTime(), times[voteCount - 1]);
   }
 
+  /**
+   * Returns the lower quartile of the differences between consecutive times of the vote, which is
+   * not positive for equal or unordered times. Requires a vote of at least two events.
+   */
+  double findLowerQuartileGapMillis() {
+    double[] gaps = new double[voteCount - 1];
+    Arrays.setAll(gaps, index -> (double) times[index + 1] - times[index]);
+    Arrays.sort(gaps);
+    return gaps[gaps.length / 4];
+  }
+
   /** Counts {@code time} without a vote. The jumps that remain beyond it start another one. */
   void confirmTime(long time) {
     confirmedTime = Math.max(confirmedTime, time);

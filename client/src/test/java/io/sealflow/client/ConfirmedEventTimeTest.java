@@ -59,6 +59,62 @@ class ConfirmedEventTimeTest {
     assertThat(sealedTime).isGreaterThanOrEqualTo(START_MILLIS + 999_000 - 600_000);
   }
 
+  /** Draws the size, the times and the pace of the burst, and the pause after it. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void burstOfOutliersBeforeAPauseMakesNoSuccessorLate(int seed) {
+    Random random = new Random(seed);
+    eventTime = createEventTime(LATENESS_MILLIS, seed % 2 == 0 ? SealMap.OPEN : START_MILLIS - 1);
+    long lastTime = addOrderedEvents(3_000, 10);
+    int outlierCount = 64 + random.nextInt(OutlierFilter.MAX_VOTE_COUNT / 2 - 64);
+    int arrivalIntervalMillis = random.nextInt(10);
+    for (int index = 0; index < outlierCount; index++) {
+      // A stuck clock, a clock with an offset, or arbitrary times.
+      long spreadMillis =
+          List.of(0L, 10L * index, random.nextLong(100 * HOUR_MILLIS)).get(seed % 3);
+      addEvent(lastTime + 24 * HOUR_MILLIS + spreadMillis);
+      pauseFor(arrivalIntervalMillis);
+    }
+    pauseFor(random.nextInt(600_000));
+
+    for (int index = 1; index <= 3_000; index++) {
+      assertThat(sealedTime).isLessThanOrEqualTo(lastTime + 10L * index);
+      addEvent(lastTime + 10L * index);
+      pauseFor(20);
+    }
+    assertThat(sealedTime).isEqualTo(lastTime + 30_000 - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 100, 3_000})
+  void sparseBacklogOfALaterSessionCountsWhole(int eventCount) {
+    eventTime = createEventTime(LATENESS_MILLIS, START_MILLIS - 60_000);
+    IntStream.range(0, eventCount).forEach(index -> addEvent(START_MILLIS + 60_000L * index));
+
+    pauseFor(ConfirmedEventTime.VOTE_TIMEOUT.toMillis());
+
+    assertThat(sealedTime).isEqualTo(START_MILLIS + 60_000L * (eventCount - 1) - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void liveFeedSealsWithinSecondsAfterAnOutage(boolean isNewSession) {
+    long lagMillis = isNewSession ? 0 : 60_000;
+    for (int round = 0; round < 2; round++) {
+      pauseFor(HOUR_MILLIS);
+      if (isNewSession) {
+        eventTime = createEventTime(LATENESS_MILLIS, sealedTime);
+      }
+      long firstTime = nowMillis - lagMillis;
+      for (int index = 0; index < (round == 0 ? 1_000 : 200); index++) {
+        addEvent(nowMillis - lagMillis);
+        pauseFor(10);
+      }
+
+      assertThat(sealedTime).isGreaterThanOrEqualTo(firstTime - LATENESS_MILLIS);
+    }
+  }
+
   @Test
   void lastJumpOfADenseFeedCountsOnceTheClockHasAdvancedAsFar() {
     long lastTime = addOrderedEvents(100, 1_000);

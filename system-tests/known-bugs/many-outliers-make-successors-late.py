@@ -1,4 +1,4 @@
-"""64 outlying times before a pause must not advance an automatic seal past the valid events after them. CONTROL=1 sends 32."""
+"""4,096 outlying times must not advance an automatic seal past the valid events after them. CONTROL=1 sends 2,000."""
 
 import time
 
@@ -12,7 +12,7 @@ sinks: [events]
 """
 START_MILLIS = 1_767_225_600_000
 OUTLIER_MILLIS = START_MILLIS + 86_400_000
-OUTLIER_COUNT = 32 if IS_CONTROL else 64
+OUTLIER_COUNT = 2_000 if IS_CONTROL else 4_096
 # Exceeds the 30 s after which a pause can confirm a jump.
 PAUSE_SECONDS = 35
 
