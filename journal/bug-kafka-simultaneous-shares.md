@@ -10,6 +10,20 @@ Known since [shares were built](kafka-shares.md), and then reproduced with real 
 
 **Rejected.** Committing a claim before reading: the second claim overwrites the first, so neither import need see the other. A transactional id that all shares take as a lock while they start: shares that do not overlap would abort each other's starts.
 
-**Cost.** A start sends one request to every broker, and fails if a listed broker does not answer. Both imports may exit, as in two of the five rounds.
+**Cost.** A start sends one request to every broker. Both imports may exit, as in two of the five rounds.
 
 **Test.** `KafkaShareTest.fencesAnOverlappingShareBeforeItsFirstCommit`.
+
+## One unreachable broker kept every import from starting
+
+A cost of that fix, reproduced with a broker that advertises a closed port: the start failed after 60 s with `Timed out waiting for a node assignment`.
+
+**Cause.** The list needed every broker, although only an id's coordinator knows it. It was also requested only once, from the brokers that were listed at that moment.
+
+**Fix.** `TransactionLister` needs the answers of the brokers that lead a partition of `__transaction_state` before or after the query. It repeats the query with new metadata, for about 2 minutes, so it outlasts the replacement of a dead coordinator.
+
+**Rejected.** Starting without a coordinator's answer, or without the list if all offsets name this share: an overlapping import that starts at the same time would go unfenced.
+
+**What remains.** A start fails, and names the broker, while a coordinator is unreachable for the import but live for Kafka. Without `Describe` on that topic, every listed broker counts as a coordinator.
+
+**Test.** `KafkaUnreachableBrokerTest`. The repetition after a coordinator's death has no test.

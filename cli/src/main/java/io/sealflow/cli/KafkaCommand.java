@@ -152,6 +152,10 @@ final class KafkaCommand {
               description = "Start a new export although the sink has deleted records.")
           boolean acceptsMissedRecords,
       @Option(
+              names = "--accept-repeated-records",
+              description = "After a restore, continue at its restore point.")
+          boolean acceptsRepeatedRecords,
+      @Option(
               names = "--key",
               paramLabel = "FIELD",
               description = "Its text is each record's key, which selects the partition.")
@@ -161,7 +165,12 @@ final class KafkaCommand {
       throws IOException, InterruptedException, ExecutionException {
     ExportOptions options =
         new ExportOptions(
-            sink, topicOptions.topic, topicOptions.createFormat(), keyField, acceptsMissedRecords);
+            sink,
+            topicOptions.topic,
+            topicOptions.createFormat(),
+            keyField,
+            acceptsMissedRecords,
+            acceptsRepeatedRecords);
     try (SealflowClient client = clusterOptions.connect()) {
       new KafkaExporter(client, topicOptions.createClients(), options).run();
     }

@@ -33,7 +33,9 @@ final class FeedHistory {
     eventCount++;
   }
 
-  /** Returns whether the vote of {@code filter} may end, after {@code elapsedMillis} of the clock. */
+  /**
+   * Returns whether the vote of {@code filter} may end, after {@code elapsedMillis} of the clock.
+   */
   boolean isJumpPlausible(OutlierFilter filter, long elapsedMillis) {
     int voteCount = filter.getVoteCount();
     long earlierCount = eventCount - voteCount;

@@ -46,7 +46,7 @@ final class KafkaBroker implements AutoCloseable {
 
   final String address;
   final Admin admin;
-  private final List<Integer> ports = LoopbackPorts.findFreePorts(3);
+  private final List<Integer> ports = LoopbackPorts.findFreePorts(4);
   private final Uuid clusterId = Uuid.randomUuid();
   private final List<ChildProcess> processes = new ArrayList<>();
 
@@ -58,12 +58,22 @@ final class KafkaBroker implements AutoCloseable {
   }
 
   void addSecondBroker(Path directory) throws Exception {
+    addSecondBroker(directory, ports.get(1));
+  }
+
+  /** The broker advertises a loopback port on which nothing listens. */
+  void addUnreachableBroker(Path directory) throws Exception {
+    addSecondBroker(directory, ports.get(2));
+  }
+
+  private void addSecondBroker(Path directory, int advertisedPort) throws Exception {
     startProcess(
         directory,
         CONFIGURATION
             .formatted("127.0.0.1:" + ports.get(1), ports.getLast(), directory.resolve("broker-1"))
             .replace("node.id=0", "node.id=1")
-            .replaceAll(",controller|,CONTROLLER:.*", ""));
+            .replaceAll(",controller|,CONTROLLER:.*", "")
+            .concat("advertised.listeners=PLAINTEXT://127.0.0.1:" + advertisedPort));
     Conditions.waitUntil(
         "two brokers are live", () -> admin.describeCluster().nodes().get().size() == 2);
   }

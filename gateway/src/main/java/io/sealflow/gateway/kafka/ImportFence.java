@@ -9,10 +9,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Keeps earlier imports from committing the offsets and dead letters of this import's partitions.
@@ -67,33 +65,20 @@ final class ImportFence {
                         groupId, formatQualifier(PartitionShare.ALL)))
                 + "(?:#(\\d+/\\d+))?");
     List<String> ids = new ArrayList<>();
-    for (TransactionListing listing : listTransactions(admin)) {
-      Matcher id = format.matcher(listing.transactionalId());
+    for (String listedId : new TransactionLister(admin).listTransactionalIds()) {
+      Matcher id = format.matcher(listedId);
       if (id.matches()) {
         PartitionShare share =
             id.group(1) == null ? PartitionShare.ALL : PartitionShare.parse(id.group(1));
         // A share that was fenced before the registration may have started again since.
         if (!share.equals(options.share()) && share.overlaps(options.share())) {
-          ids.add(listing.transactionalId());
+          ids.add(listedId);
           fencedShares.add(share);
         }
       }
     }
     if (!ids.isEmpty()) {
       admin.fenceProducers(ids).all().get();
-    }
-  }
-
-  /** Returns none for brokers before Kafka 3.0. */
-  private static Collection<TransactionListing> listTransactions(Admin admin)
-      throws InterruptedException, ExecutionException {
-    try {
-      return admin.listTransactions().all().get();
-    } catch (ExecutionException exception) {
-      if (exception.getCause() instanceof UnsupportedVersionException) {
-        return List.of();
-      }
-      throw exception;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.client.ConsumerException;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SealflowClient;
@@ -15,12 +16,15 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a sink to a topic exactly once. Each transaction holds records and, in {@link
  * ExportPositions}, the cursor after them.
  */
 public final class KafkaExporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaExporter.class);
   private static final Duration TRANSACTION_DURATION = Duration.ofMillis(100);
 
   /** Nothing is sent during a commit, so a transaction goes on while records are waiting. */
@@ -110,7 +114,7 @@ public final class KafkaExporter {
         ConsumerOptions.of(sink)
             .withSubscription(subscription.getName())
             .withCursor(start == null ? null : start.cursor());
-    try (SinkConsumer consumer = client.openConsumer(options).get()) {
+    try (SinkConsumer consumer = openConsumer(options)) {
       if (consumer.getMissedRecords() != null && !acceptsMissedRecords) {
         // It has no commit, and would retain all later records.
         client.getAdminClient().deleteSubscription(sink, subscription.getName()).get();
@@ -126,6 +130,33 @@ public final class KafkaExporter {
       commitTransaction(producer, consumer.getCursor());
       consumer.commit(consumer.getCursor()).get();
       exportRecords(producer, router, encoder, consumer, target, partitionCount);
+    }
+  }
+
+  /** A restored sink may have other records after the point, so no later cursor is safe. */
+  private SinkConsumer openConsumer(ConsumerOptions options)
+      throws InterruptedException, ExecutionException {
+    try {
+      return client.openConsumer(options).get();
+    } catch (ExecutionException exception) {
+      Cursor restored =
+          exception.getCause() instanceof ConsumerException failure
+              ? failure.getRestoredCursor()
+              : null;
+      if (restored == null) {
+        throw exception;
+      }
+      if (!exportOptions.acceptsRepeatedRecords()) {
+        throw new IllegalArgumentException(
+            ("the topic '%s' has records of the sink '%s' from after the restore point from which"
+                    + " the cluster was restored, so they could be written twice. To continue at"
+                    + " that point, pass --accept-repeated-records once")
+                .formatted(topic, sink));
+      }
+      LOGGER.warn(
+          "The export to the topic '{}' returns to the restore point, so records may repeat",
+          topic);
+      return client.openConsumer(options.withCursor(restored)).get();
     }
   }
 

@@ -47,7 +47,8 @@ final class ComputedLog implements OutputLog {
 
   /**
    * A bound of the entries that had been delivered at the latest restore point from which the
-   * cluster was restored, or 0. The archive may lack the last of them, and a log may never reach it.
+   * cluster was restored, or 0. The archive may lack the last of them, and a log may never reach
+   * it.
    */
   private final long restoredEndOffset;
 
