@@ -10,11 +10,11 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,33 +43,26 @@ final class TransactionLister {
 
   /** Returns none for brokers before Kafka 3.0. */
   List<String> listTransactionalIds() throws InterruptedException, ExecutionException {
-    try {
-      for (int attemptIndex = 0; ; attemptIndex++) {
-        List<String> ids = new ArrayList<>();
-        Set<Integer> missingBrokerIds =
-            queryBrokers(FIRST_ATTEMPT_TIMEOUT.multipliedBy(1L << attemptIndex), ids);
-        if (missingBrokerIds.isEmpty()) {
-          return ids;
+    for (int attemptIndex = 0; ; attemptIndex++) {
+      try {
+        return queryBrokers(FIRST_ATTEMPT_TIMEOUT.multipliedBy(1L << attemptIndex));
+      } catch (ExecutionException exception) {
+        if (exception.getCause() instanceof UnsupportedVersionException) {
+          return List.of();
         }
-        String message =
-            "the brokers %s have not listed their transactions, among which another import may be"
-                .formatted(missingBrokerIds);
-        if (attemptIndex + 1 == MAX_ATTEMPT_COUNT) {
-          throw new KafkaException(message);
+        if (!(exception.getCause() instanceof RetriableException cause)
+            || attemptIndex + 1 == MAX_ATTEMPT_COUNT) {
+          throw exception;
         }
-        LOGGER.warn("Retrying, because {}", message);
+        LOGGER.warn("Listing Kafka's transactions again: {}", cause.getMessage());
       }
-    } catch (ExecutionException exception) {
-      if (exception.getCause() instanceof UnsupportedVersionException) {
-        return List.of();
-      }
-      throw exception;
     }
   }
 
-  /** Adds the answers to {@code ids}, and returns the possible coordinators that gave none. */
-  private Set<Integer> queryBrokers(Duration timeout, List<String> ids)
+  /** Fails with a {@link TimeoutException} if a possible coordinator gives no answer. */
+  private List<String> queryBrokers(Duration timeout)
       throws InterruptedException, ExecutionException {
+    List<String> ids = new ArrayList<>();
     Optional<Set<Integer>> earlierCoordinatorIds = findCoordinatorIds();
     var options = new ListTransactionsOptions().timeoutMs((int) timeout.toMillis());
     var answers = admin.listTransactions(options).byBrokerId().get();
@@ -87,7 +80,13 @@ final class TransactionLister {
     Set<Integer> missingIds = new TreeSet<>(earlierCoordinatorIds.orElse(answers.keySet()));
     missingIds.addAll(findCoordinatorIds().orElse(Set.of()));
     missingIds.removeAll(answeredIds);
-    return missingIds;
+    if (!missingIds.isEmpty()) {
+      throw new ExecutionException(
+          new TimeoutException(
+              "the brokers %s have not listed their transactions, which may include another import's"
+                  .formatted(missingIds)));
+    }
+    return ids;
   }
 
   /** Returns empty if the topic may not be described, or a partition has no leader. */
