@@ -23,6 +23,10 @@ Its subscriptions now only hold deletion back. The cost is that a sink with only
 From feature level 5, the leader stores a new subscription of a limited credential as `NAME@CREDENTIAL`. The earlier objection to a namespace does not apply, because a subscription that exists under the plain name keeps it.
 Replies carry the name of the request, so clients of 0.4.0 are unaffected. Cost: an administrator must use the qualified name. The limit of 1,024 subscriptions is still shared by all credentials of a sink. The test is `SubscriptionNameTest`.
 
+**Deleting by the plain name.** An independent model-run test found that an administrator's deletion of `NAME` succeeded and left `NAME@CREDENTIAL`, because deleting an absent subscription is no error.
+It now fails with `NOT_FOUND` and lists the qualified names. Deleting the only match instead was rejected: a repeated deletion of the administrator's own `NAME` would take another reader's. Such a repetition now gets the error.
+The manual said that the status shows the names; only alarms and `subscription_lag_seconds` do. The test is `SubscriptionNameTest.administratorWhoOmitsTheCredentialIsToldTheQualifiedNames`.
+
 **Filling a disk: open.** A holder can fill a disk with a subscription that it does not advance (`sink-credential-fills-journals`). Two fixes were built and run on real processes, and withdrawn:
 
 | A limited subscription does not outlast the sink's `retention` | The reproduction | A reader that pauses for 20 s, with a retention of 1 s |

@@ -68,6 +68,24 @@ class SubscriptionNameTest {
   }
 
   @Test
+  void administratorWhoOmitsTheCredentialIsToldTheQualifiedNames() {
+    startCluster(false);
+    commitOffset(LIMITED, 50);
+    commitOffset(new Principal(Role.CONSUMER, "other", List.of(SINK)), 20);
+
+    assertThatThrownBy(() -> cluster.waitFor(cluster.admin.deleteSubscription(SINK, NAME)))
+        .hasMessageContainingAll("billing@limited", "billing@other");
+
+    // Deleting an absent subscription succeeds otherwise, and reveals no name to a consumer.
+    cluster.waitFor(cluster.admin.deleteSubscription(SINK, "bill"));
+    Principal third = new Principal(Role.CONSUMER, "third", List.of(SINK));
+    cluster.call(Role.ADMIN, new DeleteSubscription(SINK, NAME, null, third));
+    commitOffset(new Principal(Role.ADMIN, "admin"), 10);
+    cluster.waitFor(cluster.admin.deleteSubscription(SINK, NAME));
+    assertThat(listStoredNames()).containsExactly("billing@limited", "billing@other");
+  }
+
+  @Test
   void subscriptionFromBeforeTheFinishedUpgradeKeepsItsNameAndCursor() {
     startCluster(true);
     commitOffset(LIMITED, 50);

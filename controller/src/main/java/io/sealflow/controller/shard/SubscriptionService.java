@@ -97,7 +97,7 @@ public final class SubscriptionService {
    * that it cannot take a name from another reader. Replies keep the name of the request.
    */
   private String resolveName(int sink, String name, Principal actor) {
-    String qualifiedName = name + "@" + actor.name();
+    String qualifiedName = qualifyName(name, actor);
     SinkSubscription qualified = findSubscription(sink, qualifiedName);
     boolean isQualified =
         qualified != null
@@ -106,6 +106,10 @@ public final class SubscriptionService {
                 && findSubscription(sink, name) == null
                 && ClusterIdentity.getFeatureLevel(metadata) >= QUALIFIED_NAME_LEVEL;
     return isQualified ? qualifiedName : name;
+  }
+
+  private static String qualifyName(String name, Principal owner) {
+    return name + "@" + owner.name();
   }
 
   private static Principal getActor(
@@ -341,8 +345,27 @@ public final class SubscriptionService {
           call.requireUnchangedSinceEarlierAttempt(key);
           // A retry of the transaction may meet the subscription of another owner.
           authorizeOwner(actor, metadata.getRecord(key, SinkSubscription.class));
+          if (actor.hasRole(Principal.Role.ADMIN)
+              && findSubscription(sink, request.name()) == null) {
+            rejectUnqualifiedName(sink, request.name());
+          }
           transaction.require(key).delete(key);
           return new Done();
         });
+  }
+
+  /** Throws NOT_FOUND if credentials have their own subscriptions called {@code name}. */
+  private void rejectUnqualifiedName(int sink, String name) {
+    List<String> qualifiedNames =
+        metadata.getRecords(RecordKey.Kind.SUBSCRIPTION, sink, SinkSubscription.class).stream()
+            .filter(it -> it.owner() != null && it.name().equals(qualifyName(name, it.owner())))
+            .map(SinkSubscription::name)
+            .toList();
+    if (!qualifiedNames.isEmpty()) {
+      throw new ControlException(
+          Code.NOT_FOUND,
+          "the sink has no subscription '%s'. To delete that of a --sink credential, use its full name: %s"
+              .formatted(name, String.join(", ", qualifiedNames)));
+    }
   }
 }
