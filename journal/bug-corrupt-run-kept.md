@@ -9,6 +9,6 @@ A report was also ignored once a newer checkpoint existed, although that usually
 
 **Fix.** The manifest is deleted, so the replica copies a peer's checkpoint, or replays if all its input is retained. A report verifies the current checkpoint, and an upload reports as a peer does.
 
-**Cost.** A report about an earlier checkpoint now reads the whole current one. Runs that nothing reads are still not scrubbed.
+**Cost.** A report about an earlier checkpoint now reads the whole current one. Runs that nothing reads were [scrubbed only later](bug-unread-state-files.md).
 
 **Tests.** `StoredStateFaultTest.replicaWhoseRuns*`.

@@ -7,7 +7,7 @@ Independent model-run tests found each.
 A codec that let `ClassNotFoundException` escape, as any in Kotlin can, ended every worker at each start, so no corrected jar could reach the shard. The callers of codecs caught different lists of exceptions, and `ShardHost` a fourth.
 
 `GuardedCodec` now wraps a component's codec where it is declared. It turns undeclared exceptions, plain errors, and a failed allocation in a heap with space into an `IOException`. `ShardHost` stops the shard for any failure but a disk error or a full heap, which also
-covers `merge` and `configure`. A codec that loops outside a callback is still not aborted.
+covers `merge` and `configure`. A codec that loops was [aborted only later](bug-looping-codec.md).
 
 Test: `PoisonRecordTest.correctedJarResumesAShardWhoseCodecFailsOnItsOwnState`.
 

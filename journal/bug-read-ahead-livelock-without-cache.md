@@ -14,6 +14,7 @@ The trace showed four spans in a cycle: each began at the stream's offset in som
 
 **Wrong guesses.** The limit on leading producers, which the last log lines named, and recent changes of the checkpoint schedule. The loop also occurs with 5dc1204f or f0ab27af reverted. The read-ahead dates from d391cd7c.
 
-**Open.** A cache with a very small budget may evict a span as soon as it has stored it. Whether that can cause the same cycle was not measured.
+**A very small budget** caused the same cycle, because the cache evicted each span as soon as it had stored it. The same test showed 36 evaluations for each row with budgets of 100 and 5,000 bytes, and up to 7 with 25,000.
+For 5 s after an eviction, a stream now reads ahead as without a cache, and those budgets cost 1.6 to 2.8. That also applies to a large cache that is full; its throughput was not measured.
 
 **Test.** `SpanCacheTest.readersWithoutCacheCostFewerThanTwoEvaluationsEach`.

@@ -51,6 +51,5 @@ on 2.8 worker cores, with a seal-to-delivery p99 of 488 ms for the merchants' si
 ## Not done
 
 - Tables expire by sweeps, and do not use the store's expiry times.
-- Nothing scrubs a run that is never read.
 
 [Background threads](state-background.md) came later.

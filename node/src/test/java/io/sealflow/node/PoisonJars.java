@@ -17,6 +17,7 @@ import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
 import io.sealflow.node.PoisonFixture.Placement;
+import io.sealflow.operators.guard.AbortPoints;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -53,6 +54,11 @@ final class PoisonJars {
   static final int CHECKED_WRITE_RELEASE = 11;
   static final int ERROR_READ_RELEASE = 12;
   static final int HUGE_READ_RELEASE = 13;
+
+  /** Their codecs never return. */
+  static final int LOOPING_READ_RELEASE = 14;
+
+  static final int LOOPING_WRITE_RELEASE = 15;
 
   /** Fails on the third record of a partition, unless its id is odd. */
   static final int STATE_DEPENDENT_RELEASE = 20;
@@ -173,6 +179,9 @@ final class PoisonJars {
       if (release == CHECKED_WRITE_RELEASE) {
         throwUndeclared(new CloneNotSupportedException("cannot write an id"));
       }
+      if (release == LOOPING_WRITE_RELEASE) {
+        loopUntilAborted();
+      }
       output.writeBoolean(release == REENCODING_RELEASE);
       output.writeLong(value);
     }
@@ -183,6 +192,7 @@ final class PoisonJars {
         case CHECKED_READ_RELEASE -> throwUndeclared(new ClassNotFoundException("an id"));
         case ERROR_READ_RELEASE -> throw new Error("cannot read an id");
         case HUGE_READ_RELEASE -> throw new OutOfMemoryError("no array can hold an id");
+        case LOOPING_READ_RELEASE -> loopUntilAborted();
         default -> {}
       }
       boolean hasOwnEncoding = input.readBoolean() == (release == REENCODING_RELEASE);
@@ -190,6 +200,13 @@ final class PoisonJars {
         throw new IOException("cannot read an id");
       }
       return input.readLong();
+    }
+  }
+
+  /** Polls as the instrumented classes of a jar do. */
+  private static void loopUntilAborted() {
+    while (true) {
+      AbortPoints.poll();
     }
   }
 

@@ -243,6 +243,27 @@ class PoisonRecordTest extends PoisonFixture {
     assertResults(Placement.ORDER, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {PoisonJars.LOOPING_READ_RELEASE, PoisonJars.LOOPING_WRITE_RELEASE})
+  void correctedJarResumesAShardWhoseCodecLoops(int release) {
+    deployPipeline(Placement.ORDER, 0, 1, release);
+    cluster.setCallbackTimeout(Duration.ofMillis(500));
+    getWorkers().forEach(SimulatedNode::restart);
+    producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    sendHour(0);
+    getWorkers().forEach(SimulatedNode::restart);
+    sendHour(1);
+    assertThat(getAlarms())
+        .hasSize(3)
+        .allMatch(alarm -> alarm.contains("'subject' ran for more than 500 ms in a codec"));
+    assertThat(readColumn("totals", "event_count")).hasSize(20);
+
+    replacePipeline(Placement.ORDER, CORRECTED_RELEASE);
+    sendHour(2);
+
+    assertResults(Placement.ORDER, false);
+  }
+
   @Test
   void jarThatCannotReadTheRunningShardsIsRefusedAfterACorrection() {
     options = Map.of("shards", "3");

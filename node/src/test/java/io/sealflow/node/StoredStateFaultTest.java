@@ -221,6 +221,27 @@ class StoredStateFaultTest {
     await(client.getAdminClient().createRestorePoint(TIMEOUT));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/sorted-", "/state-", "/manifest"})
+  void filesThatNobodyReadsAreRepaired(String namePart) {
+    simulation.runFor(Duration.ofMinutes(1));
+    SimulatedNode worker = workers.getFirst();
+    List<String> paths =
+        worker.getDisk().getFileSizes().keySet().stream()
+            .filter(path -> path.contains(namePart))
+            .toList();
+    assertThat(paths).isNotEmpty().allSatisfy(path -> worker.getDisk().corrupt(path, 20));
+
+    simulation.runFor(Duration.ofMinutes(11));
+
+    // The repaired worker is now the only one with a checkpoint.
+    workers.forEach(SimulatedNode::crash);
+    workers.get(1).getDisk().wipe();
+    workers.subList(0, 2).forEach(SimulatedNode::restart);
+    sendIds(ID_COUNT + 5000);
+    assertTotal("unique_counts", ID_COUNT + 5000);
+  }
+
   private static void corruptRuns(SimulatedNode worker) {
     worker.getDisk().getFileSizes().keySet().stream()
         .filter(path -> path.contains("/sorted-"))

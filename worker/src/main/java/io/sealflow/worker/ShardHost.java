@@ -30,7 +30,6 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import io.sealflow.worker.shard.ShardScheduler;
-import io.sealflow.worker.shard.SpillSpaceException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -65,14 +64,12 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   private final LibrarySelector libraries;
   private final AppliedCutsWriter appliedCuts;
   private final VoteRecovery.Origin origin;
+  private final StopRetry retry = new StopRetry();
   private ShardState state = new Loading();
   private ShardProgram program;
 
   /** Whether the uncommitted local output may include that of a poison record. */
   private boolean hasVoidOutput;
-
-  /** The cause of the latest stop; valid only in the state {@link Stopped}. */
-  private @Nullable Throwable stopCause;
 
   private boolean isClosed;
 
@@ -196,8 +193,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     advancePoisonHandling();
     if (isolation.onTick()) {
       start();
-    } else if (canRetrySpill()) {
-      LOGGER.info("{} restarts, because its disk has space", context.getDescription());
+    } else if (state instanceof Stopped && retry.onTick()) {
+      LOGGER.info("{} restarts, because there may be space now", context.getDescription());
       start();
     }
     if (!(state instanceof Running running)) {
@@ -242,12 +239,6 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
             context, store.getStartFrontier(context), store.getStartPositions(context))) {
       startDownload("it has fallen behind the retained input");
     }
-  }
-
-  private boolean canRetrySpill() {
-    return state instanceof Stopped
-        && stopCause instanceof SpillSpaceException failure
-        && failure.canRetry();
   }
 
   @Override
@@ -396,6 +387,11 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void restoreState() {
+    String blockedCodec = poisonRecords.describeBlockedCodec();
+    if (blockedCodec != null) {
+      stopReplica(blockedCodec, new IllegalStateException(blockedCodec), true);
+      return;
+    }
     isolation.prepareRun(program);
     Manifest manifest = store.getManifest();
     if (manifest == null) {
@@ -581,7 +577,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     ShardReplica replica = state.replica();
     String alarm = context.getDescription() + " stopped: " + reason;
     LOGGER.error("{}", alarm, cause);
-    stopCause = cause;
+    retry.onStop(cause);
     store.cancelOperations();
     cancelDownload();
     state =

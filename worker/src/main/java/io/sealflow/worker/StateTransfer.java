@@ -3,6 +3,7 @@ package io.sealflow.worker;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
+import io.sealflow.worker.checkpoint.CheckpointScrubber;
 import io.sealflow.worker.checkpoint.CheckpointServer;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.checkpoint.Manifest;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * One replica's part in copying checkpoints. It serves its own in the background, compares its
  * progress with that of its peers, and decides when to download which of theirs.
  */
-final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.Listener {
+final class StateTransfer
+    implements CheckpointEndpoint, CheckpointDownload.Listener, CheckpointScrubber.Target {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
 
   /** A replica is current if it has applied the steps that were committed about 3 s ago. */
@@ -108,6 +110,17 @@ final class StateTransfer implements CheckpointEndpoint, CheckpointDownload.List
   @Override
   public void onCorruptionReport(Manifest.StoredFile stateFile) {
     store.discardIfCorrupt(stateFile, owner::onCorruptSpillFile);
+  }
+
+  @Override
+  public CheckpointStore getStore() {
+    return store;
+  }
+
+  /** A start finds no checkpoint, and so copies a peer's. */
+  @Override
+  public void onCorruptManifest() {
+    owner.onCorruptSpillFile();
   }
 
   void onTick(boolean isDiskShort) {

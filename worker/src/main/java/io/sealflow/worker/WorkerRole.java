@@ -36,6 +36,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalLogs;
 import io.sealflow.worker.checkpoint.CheckpointRestore;
+import io.sealflow.worker.checkpoint.CheckpointScrubber;
 import io.sealflow.worker.checkpoint.CheckpointUpload;
 import io.sealflow.worker.checkpoint.LogDependencies;
 import io.sealflow.worker.computed.ComputedLogs;
@@ -73,6 +74,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private final Disk shardsDirectory;
   private final WorkerResources resources;
   private final LocalShards shards;
+  private final CheckpointScrubber scrubber = new CheckpointScrubber(this::listTransfers);
   private EventLoop.@Nullable Timer switchTimer;
   private boolean hasPlacementChanged = true;
 
@@ -301,12 +303,17 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private void onTick() {
     updateShards();
     shards.onTick();
+    scrubber.onTick();
     resources.diskSpace().updateClaim(resources.memory().budget());
     if (shards.getHosts().isEmpty()) {
       return;
     }
     long checkpointNanos = getReports().mapToLong(ShardReport::getCheckpointNanos).sum();
     shards.getHosts().forEach(host -> host.onTick(checkpointNanos));
+  }
+
+  private List<StateTransfer> listTransfers() {
+    return shards.getHosts().stream().map(ShardHost::getTransfer).toList();
   }
 
   private Stream<ShardReport> getReports() {

@@ -25,11 +25,13 @@ import io.sealflow.model.Signature;
 import io.sealflow.model.TimerRules;
 import io.sealflow.operators.collection.TreePageCodec;
 import io.sealflow.operators.collection.TreeStorage;
+import io.sealflow.operators.guard.CodecGuard;
 import io.sealflow.operators.guard.GuardedCodec;
 import io.sealflow.operators.keyed.Gate;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.operators.state.StringPool;
 import io.sealflow.protocol.batch.Timestamps;
+import io.sealflow.protocol.engine.CallbackPolicy;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -76,6 +78,7 @@ final class ComponentBinding implements Configuration {
 
   private final Custom definition;
   private final Schema keySchema;
+  private final CodecGuard codecGuard;
   private final List<BitSet> readColumns = new ArrayList<>();
   private final Map<String, Integer> unnamedSlotCounts = new HashMap<>();
   private final Map<String, Integer> slotIndexes = new HashMap<>();
@@ -89,7 +92,12 @@ final class ComponentBinding implements Configuration {
   private boolean isConfigured;
 
   private ComponentBinding(
-      Custom definition, Component instance, TimerRules timerRules, StateLayout layout) {
+      Custom definition,
+      Component instance,
+      TimerRules timerRules,
+      StateLayout layout,
+      CallbackPolicy policy) {
+    codecGuard = new CodecGuard(policy, definition.getName());
     this.layout = layout;
     this.definition = definition;
     this.instance = instance;
@@ -112,8 +120,13 @@ final class ComponentBinding implements Configuration {
   }
 
   static ComponentBinding configure(
-      Custom definition, Component instance, TimerRules timerRules, StateLayout layout) {
-    ComponentBinding binding = new ComponentBinding(definition, instance, timerRules, layout);
+      Custom definition,
+      Component instance,
+      TimerRules timerRules,
+      StateLayout layout,
+      CallbackPolicy policy) {
+    ComponentBinding binding =
+        new ComponentBinding(definition, instance, timerRules, layout, policy);
     instance.configure(binding);
     binding.isConfigured = true;
 
@@ -249,7 +262,7 @@ final class ComponentBinding implements Configuration {
 
   private int addUserObject(String field, Codec<?> codec) {
     layout.declareUserCodec();
-    int index = addPlainObject(field, GuardedCodec.wrapCodec(codec));
+    int index = addPlainObject(field, GuardedCodec.wrapCodec(codec, codecGuard));
     mutableObjects.set(index, getRules().isAtLeast(RuleVersion.V3));
     return index;
   }
@@ -281,7 +294,9 @@ final class ComponentBinding implements Configuration {
   private int addCollection(String field, Codec<?> keyCodec, Codec<?> valueCodec) {
     TreePageCodec codec =
         new TreePageCodec(
-            field, GuardedCodec.wrapCodec(keyCodec), GuardedCodec.wrapCodec(valueCodec));
+            field,
+            GuardedCodec.wrapCodec(keyCodec, codecGuard),
+            GuardedCodec.wrapCodec(valueCodec, codecGuard));
     declaredObjects.add(codec.addPageObject(layout, field));
     collections.add(
         new CollectionBuffer.Declaration(

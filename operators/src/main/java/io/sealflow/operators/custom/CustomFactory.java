@@ -50,8 +50,8 @@ public final class CustomFactory implements OperatorFactory {
     this.definitions = definitions;
     definition = definitions.getCurrent();
     this.componentClass = componentClass;
-    readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
     policy = CallbackPolicy.UNLIMITED;
+    readColumns = configureInstance(OperatorOptions.DEFAULT).getReadColumns();
     scratchStore = new ScratchStore();
   }
 
@@ -224,7 +224,8 @@ public final class CustomFactory implements OperatorFactory {
     StateLayout layout =
         table == null ? new StateLayout() : table.getLayout().createSharingLayout();
     return configureNewInstance(
-        instance -> ComponentBinding.configure(definition, instance, options.timerRules(), layout));
+        instance ->
+            ComponentBinding.configure(definition, instance, options.timerRules(), layout, policy));
   }
 
   /** An instance with earlier parameters is created only if a record of their version arrives. */

@@ -2,6 +2,7 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.api.Codec;
 import io.sealflow.columnar.bytes.WireWriter;
+import io.sealflow.operators.guard.CodecGuard;
 import io.sealflow.operators.state.ScratchStore;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -37,7 +38,8 @@ record EncodedObject(List<Supplier<byte[]>> blocks, long byteCount) {
 
           @Override
           public InputStream nextElement() {
-            return new ByteArrayInputStream(remaining.next().get());
+            return new ByteArrayInputStream(
+                CodecGuard.transferBlock(BLOCK_BYTES, remaining.next()));
           }
         };
     return codec.read(new DataInputStream(new SequenceInputStream(streams)));
@@ -85,7 +87,8 @@ record EncodedObject(List<Supplier<byte[]>> blocks, long byteCount) {
 
     private void storeFullBlock() {
       if (buffer.size() == BLOCK_BYTES) {
-        blocks.add(store.storeBlock(buffer.toByteArray()));
+        blocks.add(
+            CodecGuard.transferBlock(BLOCK_BYTES, () -> store.storeBlock(buffer.toByteArray())));
         buffer.reset();
       }
     }

@@ -166,6 +166,33 @@ public final class CallbackMonitor {
     }
   }
 
+  /** Runs {@code work} without limits, after which those of the running callback start again. */
+  <T> T callBetweenCallbacks(Supplier<T> work) {
+    GuardedCode source = Objects.requireNonNull(code);
+    SEQUENCE.setRelease(this, sequence + 1);
+    String reason = takeAbortReason();
+    if (reason != null) {
+      beginCallback(source);
+      throw abortOwnCallback(reason);
+    }
+    try {
+      return work.get();
+    } finally {
+      beginCallback(source);
+    }
+  }
+
+  /** Aborts the callback of the calling thread, and returns the error that unwinds it. */
+  Error abortOwnCallback(String reason) {
+    abortCallback(sequence, reason);
+    return new AbortError();
+  }
+
+  /** Only the monitored thread may call this. */
+  boolean isInCallback() {
+    return isInCallback(sequence);
+  }
+
   static boolean isInCallback(long sequence) {
     return (sequence & 1) == 1;
   }

@@ -15,6 +15,7 @@ import io.sealflow.operators.state.TableSweep;
 import io.sealflow.operators.state.ZeroKeyMerger;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.memory.HeapSpace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,9 @@ import java.util.stream.IntStream;
  */
 public final class TopLogic implements OperatorLogic {
   private static final int MAX_INSERTION_SORT_SIZE = 32;
+
+  /** A boxed index, and its elements in the arrays of the sort. */
+  private static final long SORT_BYTES_PER_ROW = 32;
 
   private final OperatorContext context;
   private final Schema schema;
@@ -120,6 +124,7 @@ public final class TopLogic implements OperatorLogic {
   /** Returns the indexes of {@code rows} in the order of their ranks. */
   private int[] sortRows(RowList rows) {
     if (rows.size() > MAX_INSERTION_SORT_SIZE) {
+      HeapSpace.requireFreeBytes(SORT_BYTES_PER_ROW * rows.size(), "to be sorted");
       return IntStream.range(0, rows.size())
           .boxed()
           .sorted((left, right) -> compareRows(rows, left, right))

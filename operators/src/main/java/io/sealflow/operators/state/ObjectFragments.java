@@ -1,6 +1,7 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Codec;
+import io.sealflow.operators.guard.CodecGuard;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -73,11 +74,17 @@ final class ObjectFragments extends OutputStream {
     }
   }
 
-  /** The codec must not see a failure of the sink, because it could wrap or ignore it. */
   private void writeFullFragment() {
-    if (remainder.size() < FRAGMENT_BYTES) {
-      return;
+    if (remainder.size() == FRAGMENT_BYTES) {
+      fragmentCount = CodecGuard.transferBlock(FRAGMENT_BYTES, this::writeFragment);
     }
+  }
+
+  /**
+   * Returns the new number of fragments. The codec must not see a failure of the sink, because it
+   * could wrap or ignore it.
+   */
+  private int writeFragment() {
     try {
       if (sinkFailure == null) {
         sink.writeBlock(
@@ -90,6 +97,6 @@ final class ObjectFragments extends OutputStream {
       sinkFailure = exception;
     }
     remainder.reset();
-    fragmentCount++;
+    return fragmentCount + 1;
   }
 }

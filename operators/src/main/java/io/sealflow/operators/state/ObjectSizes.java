@@ -1,6 +1,7 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Codec;
+import io.sealflow.operators.guard.CodecGuard;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,6 +30,28 @@ final class ObjectSizes {
   // Each probed row pays for some encoded bytes, so sampling has a bounded cost for each row.
   private static final int CREDIT_BYTES_PER_ROW = 4;
   private static final int FIXED_SAMPLE_COST_BYTES = 256;
+
+  private static final class DiscardingOutput extends OutputStream {
+    private int blockBytes;
+
+    @Override
+    public void write(int value) {
+      addBytes(1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      addBytes(length);
+    }
+
+    private void addBytes(int byteCount) {
+      blockBytes += byteCount;
+      if (blockBytes >= CodecGuard.BLOCK_BYTES) {
+        CodecGuard.endBlock(blockBytes);
+        blockBytes = 0;
+      }
+    }
+  }
 
   private final List<Codec<Object>> codecs;
   private final SplittableRandom random = new SplittableRandom(0);
@@ -100,7 +123,7 @@ final class ObjectSizes {
   }
 
   int measureEncoding(int index, Object value) {
-    DataOutputStream output = new DataOutputStream(OutputStream.nullOutputStream());
+    DataOutputStream output = new DataOutputStream(new DiscardingOutput());
     try {
       codecs.get(index).write(value, output);
     } catch (IOException | RuntimeException _) {

@@ -8,6 +8,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
+import io.sealflow.protocol.memory.HeapSpace;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public final class RowList {
         public RowList read(DataInput input) throws IOException {
           RowList rows = new RowList(input.readInt());
           rows.size = input.readInt();
-          rows.values = new long[rows.width * rows.size];
+          rows.values = new long[requireCells((long) rows.width * rows.size, "to be loaded")];
           for (int cell = 0; cell < rows.values.length; cell++) {
             int tag = input.readByte();
             if (tag == STRING_TAG) {
@@ -59,6 +60,7 @@ public final class RowList {
       };
 
   private static final int HEADER_BYTES = 64;
+  private static final int MAX_CELL_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int VALUE_TAG = 0;
   private static final int NULL_TAG = 1;
   private static final int STRING_TAG = 2;
@@ -90,6 +92,12 @@ public final class RowList {
     return rows;
   }
 
+  /** Returns {@code cellCount} if the heap can hold arrays of that length. */
+  private static int requireCells(long cellCount, String purpose) {
+    HeapSpace.requireFreeBytes(cellCount * MAX_CELL_BYTES, purpose);
+    return Math.toIntExact(cellCount);
+  }
+
   public int size() {
     return size;
   }
@@ -103,7 +111,8 @@ public final class RowList {
     int first = size * width;
     if (values.length < first + width) {
       // A restored list thus reaches the same capacities as one that has grown row by row.
-      values = Arrays.copyOf(values, width * Math.max(1, 2 * Integer.highestOneBit(size)));
+      long cellCount = width * Math.max(1, 2L * Integer.highestOneBit(size));
+      values = Arrays.copyOf(values, requireCells(cellCount, "to grow"));
       strings = strings == null ? null : Arrays.copyOf(strings, values.length);
       nulls = nulls == null ? null : Arrays.copyOf(nulls, values.length);
     }
@@ -231,7 +240,7 @@ public final class RowList {
   public RowList selectRows(int[] indexes, int count) {
     RowList selected = new RowList(width);
     selected.size = count;
-    selected.values = new long[2 * count * width];
+    selected.values = new long[requireCells(2L * count * width, "to be sorted")];
     selected.strings = strings == null ? null : new String[selected.values.length];
     selected.nulls = nulls == null ? null : new boolean[selected.values.length];
     for (int index = 0; index < count; index++) {

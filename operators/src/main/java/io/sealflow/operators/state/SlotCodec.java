@@ -3,8 +3,8 @@ package io.sealflow.operators.state;
 import io.sealflow.api.Codec;
 import io.sealflow.columnar.bytes.WireReader;
 import io.sealflow.columnar.bytes.WireWriter;
+import io.sealflow.protocol.memory.HeapSpace;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,6 +73,7 @@ final class SlotCodec {
 
   /** Sets the state of the new {@code slot}; see {@link StateInput} for {@code sharedStrings}. */
   void decodeSlot(byte[] value, int slot, Map<String, String> sharedStrings) {
+    HeapSpace.requireFreeBytes(value.length, "to be loaded");
     WireReader input = new WireReader(value);
     long[] page = store.getPage(slot);
     int offset = store.getOffset(slot);
@@ -107,7 +108,7 @@ final class SlotCodec {
   }
 
   private static byte[] encodeObject(Codec<Object> codec, Object value) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    EncodingBuffer bytes = new EncodingBuffer();
     try {
       codec.write(value, new DataOutputStream(bytes));
     } catch (IOException | UncheckedIOException exception) {

@@ -1,8 +1,10 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.api.Codec;
+import io.sealflow.operators.guard.CodecGuard;
 import java.io.DataInput;
 import java.io.DataInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -23,8 +25,39 @@ final class StateInput extends DataInputStream {
   private final Map<String, String> sharedStrings;
   private long newStringBytes;
 
-  StateInput(InputStream bytes, Map<String, String> sharedStrings) {
-    super(bytes);
+  /** Reports the progress within a large encoding to the {@link CodecGuard}. */
+  private static final class BlockInput extends FilterInputStream {
+    private int blockBytes;
+
+    BlockInput(InputStream bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public int read() throws IOException {
+      int value = in.read();
+      addBytes(value < 0 ? 0 : 1);
+      return value;
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      int byteCount = in.read(bytes, offset, length);
+      addBytes(Math.max(0, byteCount));
+      return byteCount;
+    }
+
+    private void addBytes(int byteCount) {
+      blockBytes += byteCount;
+      if (blockBytes >= CodecGuard.BLOCK_BYTES) {
+        CodecGuard.endBlock(blockBytes);
+        blockBytes = 0;
+      }
+    }
+  }
+
+  StateInput(InputStream bytes, Map<String, String> sharedStrings) throws IOException {
+    super(bytes.available() < CodecGuard.BLOCK_BYTES ? bytes : new BlockInput(bytes));
     this.sharedStrings = sharedStrings;
   }
 

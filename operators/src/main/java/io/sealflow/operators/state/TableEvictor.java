@@ -1,6 +1,7 @@
 package io.sealflow.operators.state;
 
 import io.sealflow.protocol.engine.SlicedIo;
+import io.sealflow.protocol.memory.HeapSpace;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -121,10 +122,17 @@ final class TableEvictor {
     };
   }
 
+  /** A write that frees no memory must not stop the shard, so a huge partition stays dirty. */
+  private boolean hasHeapToWrite(int slot) {
+    SlotStore store = table.getStore();
+    return HeapSpace.hasFreeBytes(
+        2 * EncodingBuffer.COPY_COUNT * store.objectSizes.estimateObjectBytes(store, slot));
+  }
+
   private void writeDueSlots(WindowTable window, int[] slots, IntPredicate isDue) {
     int dueCount = 0;
     for (int slot : slots) {
-      if (isDue.test(slot)) {
+      if (isDue.test(slot) && hasHeapToWrite(slot)) {
         slots[dueCount++] = slot;
       }
     }

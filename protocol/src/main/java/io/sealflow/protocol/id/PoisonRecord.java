@@ -1,6 +1,7 @@
 package io.sealflow.protocol.id;
 
 import io.sealflow.protocol.wire.SinceRevision;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record, timer or partition on which a callback of a custom component exceeded its limits.
@@ -13,6 +14,18 @@ public record PoisonRecord(
     String component, long hash, String description, @SinceRevision(4) long stateHash) {
   public PoisonRecord(String component, long hash, String description) {
     this(component, hash, description, 0);
+  }
+
+  /** Stands for any call of a codec of {@code component} outside its callbacks. */
+  public static PoisonRecord ofCodec(String component) {
+    return new PoisonRecord(component, 0, "a codec");
+  }
+
+  /** Adds the remedies to the {@code message} of a failure of {@link #ofCodec}. */
+  public static String describeCodecStop(@Nullable String message) {
+    return message
+        + ". The state and the input are kept; deploy a corrected jar with --replace, or raise the"
+        + " setting callback_timeout or memory and restart the workers";
   }
 
   /** Returns false for other code of a component, such as a codec. */

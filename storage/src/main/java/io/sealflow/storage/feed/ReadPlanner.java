@@ -69,7 +69,7 @@ final class ReadPlanner {
 
   /**
    * Returns whether the stream can take a pending span next. Otherwise a read behind the pending
-   * spans depends on spans that a cache without a budget discards, and so would each later read.
+   * spans depends on spans that a full cache discards, and so would each later read.
    */
   private boolean canTakePendingSpan() {
     return IntStream.range(0, logs.size())

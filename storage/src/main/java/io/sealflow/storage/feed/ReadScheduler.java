@@ -171,7 +171,7 @@ final class ReadScheduler {
 
   /** Returns false if the stream waits for a background span, whose delivery enqueues it again. */
   private boolean serveStream(Member member, boolean mayUseBackground) {
-    Read read = member.planner.planRead(usesBackground(member), cache.hasDiskBudget());
+    Read read = member.planner.planRead(usesBackground(member), cache.keepsSpans());
     if (read == null) {
       awaitBackgroundSpans(member);
       return false;

@@ -52,6 +52,7 @@ final class SpanCache {
   private long heapBytes;
   private long budgetBytes;
   private long nowMillis;
+  private long lastEvictionMillis = Long.MIN_VALUE;
 
   SpanCache(Disk disk) {
     this.disk = disk;
@@ -72,6 +73,11 @@ final class SpanCache {
 
   boolean hasDiskBudget() {
     return budgetBytes > 0;
+  }
+
+  /** Returns whether a new span will probably stay until its reader takes it. */
+  boolean keepsSpans() {
+    return hasDiskBudget() && lastEvictionMillis < nowMillis - RETENTION_MILLIS;
   }
 
   /** Adds a span that overlaps no other. */
@@ -150,6 +156,7 @@ final class SpanCache {
   private void evictSpans() {
     while (files.getUsedBytes() > budgetBytes || heapBytes > MAX_HEAP_BYTES) {
       removeSpan(spans.firstEntry().getKey());
+      lastEvictionMillis = nowMillis;
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers at different offsets get exactly their rows, whatever happens to the cache. */
 class SpanCacheTest extends FeedFixture {
@@ -195,12 +196,16 @@ class SpanCacheTest extends FeedFixture {
     assertThat(getDisk().getUsedBytes()).isZero();
   }
 
-  @Test
-  void readersWithoutCacheCostFewerThanTwoEvaluationsEach() {
+  /** The budget is a quarter of {@code spareBytes}; the larger ones hold a few spans. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400, 20_000, 100_000, 400_000, 1_600_000})
+  void readersWithoutCacheCostFewerThanTwoEvaluationsEach(long spareBytes) {
     int readerCount = 2;
     nanosPerRow = 1_000;
     for (int seed = 0; seed < 5; seed++) {
       startBacklog(Condition.FULL_DISK, seed);
+      getDisk().setCapacityBytes(RESERVED_BYTES + spareBytes);
+      simulation.getNode(0).restart();
       List<CheckedReader> readers = new ArrayList<>();
       for (int shard = 0; shard < readerCount; shard++) {
         long[] startOffsets = simulation.getRandom().longs(LOG_COUNT, 0, ENTRY_COUNT / 2).toArray();

@@ -34,7 +34,12 @@ final class FileScan {
 
   /** Returns true when {@link #getFiles} is complete. */
   boolean scanSlice() {
-    for (int count = 0; count < BLOCKS_PER_SLICE && files.size() < names.size(); count++) {
+    return scanBlocks(BLOCKS_PER_SLICE);
+  }
+
+  /** As {@link #scanSlice}, but reads at most {@code blockCount} blocks of 256 KiB. */
+  boolean scanBlocks(int blockCount) {
+    for (int count = 0; count < blockCount && files.size() < names.size(); count++) {
       scanBlock(names.get(files.size()));
     }
     return files.size() == names.size();

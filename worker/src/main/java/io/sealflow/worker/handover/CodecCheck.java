@@ -1,5 +1,6 @@
 package io.sealflow.worker.handover;
 
+import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.CorruptFileException;
 import io.sealflow.protocol.engine.SlicedIo;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * not read that of the others.
  */
 public final class CodecCheck {
+  private static final CallbackPolicy CODEC_POLICY =
+      new CallbackPolicy(CallbackPolicy.DEFAULT_TIMEOUT, List.of(), null, _ -> {});
+
   private final ShardContext context;
   private final CheckpointStore store;
   private final CompiledPipeline pipeline;
@@ -92,6 +96,6 @@ public final class CodecCheck {
             context.id().stage(),
             context.getKeyRange().shard(),
             new StageEngine.Context(
-                (_, _) -> {}, store.getDirectory(), new NodeBudget(Long.MAX_VALUE)));
+                (_, _) -> {}, store.getDirectory(), new NodeBudget(Long.MAX_VALUE), CODEC_POLICY));
   }
 }

@@ -432,6 +432,18 @@ public final class PoisonRecords {
     return failure == null ? null : failure.record().component();
   }
 
+  /**
+   * Returns the reason of the stop if a codec that could not be aborted has ended an earlier
+   * process, or else null. No filter can keep a run from that call.
+   */
+  public @Nullable String describeBlockedCodec() {
+    Failure failure = getFailure();
+    return failure != null
+            && failure.record().equals(PoisonRecord.ofCodec(failure.record().component()))
+        ? PoisonRecord.describeCodecStop(failure.message())
+        : null;
+  }
+
   public boolean hasFailedCallback() {
     Failure failure = getFailure();
     return failure != null && failure.record().isCallback();
