@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Producers that always have more events than their links or the replicas' disks take. */
 class ProducerOverloadTest {
@@ -32,6 +34,9 @@ class ProducerOverloadTest {
   private static final Duration MAX_STALL = Duration.ofSeconds(2);
 
   private record Copy(int receiverAddress, long writerId, long segmentNumber, long offset) {}
+
+  /** The range from which a delay is drawn for each node and direction. */
+  private record Delays(int minMillis, int maxMillis, int stepsPerDraw) {}
 
   private static final class Load {
     final Producer producer;
@@ -130,6 +135,24 @@ class ProducerOverloadTest {
     assertThat(countSavedEvents()).isGreaterThan(offeredCount * 8 / 10);
   }
 
+  /** {@code unthrottledRate} is the events per second that these delays allow without a window. */
+  @ParameterizedTest
+  @CsvSource({"1500, 1501, 1, 16000", "500, 1500, 1, 20000", "10, 1000, 50, 45000", "5, 300, 25, 100000"})
+  void rateRecoversFromAnyRiseOfTheLatency(int minDelayMillis, int maxDelayMillis, int stepsPerDraw, long unthrottledRate) {
+    loads.subList(2, PRODUCER_COUNT).clear();
+    batchEventCount = 1000;
+    maxPendingBatchCount = 256;
+    runLoad(Duration.ofSeconds(2));
+
+    SplittableRandom random = new SplittableRandom(1);
+    Delays delays = new Delays(minDelayMillis, maxDelayMillis, stepsPerDraw);
+    runLoadWithDelays(Duration.ofSeconds(30), delays, random);
+    loads.forEach(load -> load.savedEventCount = 0);
+    runLoadWithDelays(Duration.ofSeconds(30), delays, random);
+
+    assertThat(countSavedEvents()).isGreaterThan(30 * unthrottledRate * 3 / 4);
+  }
+
   @Test
   void pausesOfTheSenderDoNotShrinkTheWindow() {
     batchEventCount = 100;
@@ -167,15 +190,18 @@ class ProducerOverloadTest {
     }
   }
 
-  /** Draws a delay of 150 to 300 ms for each step, node and direction. */
   private void runLoadWithJitter(Duration duration, SplittableRandom random) {
+    runLoadWithDelays(duration, new Delays(150, 300, 1), random);
+  }
+
+  private void runLoadWithDelays(Duration duration, Delays delays, SplittableRandom random) {
     for (long step = 0; step < duration.dividedBy(STEP); step++) {
-      for (SimulatedNode node : simulation.getNodes()) {
-        Duration requestDelay = Duration.ofMillis(random.nextInt(150, 300));
-        Duration replyDelay = Duration.ofMillis(random.nextInt(150, 300));
+      if (step % delays.stepsPerDraw == 0) { for (SimulatedNode node : simulation.getNodes()) {
+        Duration requestDelay = Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
+        Duration replyDelay = Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
         simulation.getNetwork().setDelay(process.getAddress(), node.getAddress(), requestDelay);
         simulation.getNetwork().setDelay(node.getAddress(), process.getAddress(), replyDelay);
-      }
+      }}
       runLoad(STEP);
     }
   }

@@ -3,63 +3,105 @@ package io.sealflow.logclient.writer;
 import java.time.Duration;
 
 /**
- * Estimates a connection's round-trip time with empty queues. That is the least one so far, unless
- * a greater one has been too steady for a queue or has persisted at the minimum window, as after a
- * change of the route.
+ * Estimates a connection's mean round-trip time with empty queues. Under load, a longer path cannot
+ * be told from a longer queue, so a measurement suspends the connection's entries until its queue
+ * has drained (journal/send-window.md).
  */
 final class BaseDelay {
-  private static final int STEADY_ROUND_COUNT = 12;
+  /**
+   * Measurements start at the multiples of this period on the wall clock. Connections with a common
+   * bottleneck thus drain it together, and none takes the others' queue for its path.
+   */
+  private static final long PERIOD_MILLIS = 10_000;
 
-  /** The number of consecutive rounds at the minimum window whose least delay is the path's own. */
-  private static final int MIN_WINDOW_ROUND_COUNT = 12;
+  /** A measurement idles the path for a round trip, so a long and stable path gets fewer. */
+  private static final int LONG_PATH_PERIOD_COUNT = 4;
 
-  /** A delay is steady while it varies by less than this part of its excess over the estimate. */
-  private static final int STEADY_DIVISOR = 16;
+  private static final long LONG_PATH_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** Bounds the queue that a wrong estimate permits. */
-  private static final long MAX_INCREASE_NANOS = Duration.ofMillis(600).toNanos();
+  /** A delay this close to the least one hardly limits a window, and causes no measurement. */
+  private static final long MIN_EXCESS_NANOS = Duration.ofMillis(25).toNanos();
 
+  /** No connection resumes before those with later ticks have probed the empty queue. */
+  private static final long SAMPLING_NANOS = Duration.ofMillis(100).toNanos();
+
+  private enum Phase {
+    SENDING,
+    /** Lasts until a probe that was sent in it has been answered. */
+    DRAINING,
+    SAMPLING
+  }
+
+  private final Jitter jitter = new Jitter();
+  private Phase phase = Phase.SENDING;
+  private long phaseStartNanos;
+  private long periodIndex;
+
+  /** The least delay of the connection. */
   private long minNanos = Long.MAX_VALUE;
-  private long estimateNanos = Long.MAX_VALUE;
-  private long roundMinNanos = Long.MAX_VALUE;
-  private long steadyMinNanos = Long.MAX_VALUE;
-  private long steadyMaxNanos;
-  private int steadyRoundCount;
-  private long minWindowDelayNanos;
-  private int minWindowRoundCount;
+
+  /** The least delay since the latest measurement began, and that before it. */
+  private long recentMinNanos = Long.MAX_VALUE;
+
+  private long previousMinNanos;
 
   long getNanos() {
-    return estimateNanos;
+    return recentMinNanos + jitter.getNanos();
   }
 
-  void addSample(long delayNanos) {
+  /** Returns by how much the latest measurement has raised the least delay. */
+  long getRiseNanos() {
+    return recentMinNanos - previousMinNanos;
+  }
+
+  /** Returns whether the connection may send probes only. */
+  boolean isMeasuring() {
+    return phase != Phase.SENDING;
+  }
+
+  /**
+   * Starts or ends a measurement if that is due.
+   *
+   * @param hasWaited whether a writer has recently waited for the window
+   * @param queueingNanos the recent delay beyond the estimate
+   */
+  void handleTick(boolean hasWaited, long queueingNanos, long wallClockMillis, long nowNanos) {
+    if (phase == Phase.SAMPLING && nowNanos - phaseStartNanos >= SAMPLING_NANOS) {
+      phase = Phase.SENDING;
+    }
+    if (wallClockMillis / PERIOD_MILLIS == periodIndex) {
+      return;
+    }
+    periodIndex = wallClockMillis / PERIOD_MILLIS;
+    jitter.endPeriod();
+    if (phase == Phase.SENDING && hasWaited && isMeasurementDue(queueingNanos)) {
+      phase = Phase.DRAINING;
+      phaseStartNanos = nowNanos;
+      previousMinNanos = recentMinNanos;
+    }
+  }
+
+  void addProbe(long sentNanos, long delayNanos, long nowNanos) {
     minNanos = Math.min(minNanos, delayNanos);
-    estimateNanos = Math.min(estimateNanos, delayNanos);
-    roundMinNanos = Math.min(roundMinNanos, delayNanos);
+    recentMinNanos = Math.min(recentMinNanos, delayNanos);
+    if (phase == Phase.DRAINING && sentNanos >= phaseStartNanos) {
+      phase = Phase.SAMPLING;
+      phaseStartNanos = nowNanos;
+      recentMinNanos = delayNanos;
+    }
   }
 
-  /** Ends a round, which has at least one sample. */
-  void endRound(boolean isWindowMinimal) {
-    steadyMinNanos = Math.min(steadyMinNanos, roundMinNanos);
-    steadyMaxNanos = Math.max(steadyMaxNanos, roundMinNanos);
-    if (steadyMaxNanos - steadyMinNanos >= (steadyMinNanos - estimateNanos) / STEADY_DIVISOR) {
-      steadyMinNanos = roundMinNanos;
-      steadyMaxNanos = roundMinNanos;
-      steadyRoundCount = 0;
-    } else if (++steadyRoundCount == STEADY_ROUND_COUNT) {
-      setEstimate(steadyMinNanos);
-    }
-    minWindowDelayNanos =
-        minWindowRoundCount == 0 ? roundMinNanos : Math.min(minWindowDelayNanos, roundMinNanos);
-    minWindowRoundCount = isWindowMinimal ? minWindowRoundCount + 1 : 0;
-    if (minWindowRoundCount == MIN_WINDOW_ROUND_COUNT) {
-      setEstimate(minWindowDelayNanos);
-      minWindowRoundCount = 0;
-    }
-    roundMinNanos = Long.MAX_VALUE;
+  /** Adds the delay of a probe that no measurement has affected. */
+  void addJitterSample(long delayNanos) {
+    jitter.addSample(delayNanos);
   }
 
-  private void setEstimate(long delayNanos) {
-    estimateNanos = Math.min(delayNanos, minNanos + MAX_INCREASE_NANOS);
+  private boolean isMeasurementDue(long queueingNanos) {
+    boolean isLongAndStable =
+        recentMinNanos > LONG_PATH_NANOS
+            && queueingNanos < LONG_PATH_NANOS
+            && Math.abs(getRiseNanos()) < MIN_EXCESS_NANOS + jitter.getNanos();
+    return getNanos() - minNanos + queueingNanos >= MIN_EXCESS_NANOS
+        && (!isLongAndStable || periodIndex % LONG_PATH_PERIOD_COUNT == 0);
   }
 }

@@ -115,7 +115,10 @@ public final class LogWriters implements LogWriter.Factory {
   }
 
   private void handleTick() {
-    pauses.recordActivity(loop.getMonotonicNanos());
+    long nowNanos = loop.getMonotonicNanos();
+    pauses.recordActivity(nowNanos);
+    long wallClockMillis = loop.getWallClockMillis();
+    sendQueues.values().forEach(queue -> queue.handleTick(wallClockMillis, nowNanos));
     List.copyOf(writersById.values()).forEach(QuorumWriter::handleTick);
   }
 

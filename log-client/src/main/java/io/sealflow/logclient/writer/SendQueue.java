@@ -92,6 +92,13 @@ final class SendQueue {
     }
   }
 
+  void handleTick(long wallClockMillis, long nowNanos) {
+    window.handleTick(hasWaited || hadWaited, wallClockMillis, nowNanos);
+    if (window.isMeasuring() && supportsProbes()) {
+      sendProbe(nowNanos);
+    }
+  }
+
   void handleProbeReply(WindowProbeReply reply, long senderPauseNanos, long nowNanos) {
     window.handleReply(reply, countActiveChannels(), senderPauseNanos, nowNanos);
     serveChannels(nowNanos);

@@ -51,6 +51,12 @@ final class SendWindow {
   private int roundReplyCount;
   private boolean wasFullInRound;
 
+  /** A whole window leaves at once after a measurement, so its delays are not representative. */
+  private long burstEndBytes;
+
+  /** The mean queueing delay of the previous round. */
+  private long queueingNanos;
+
   SendWindow(long initialBytes, long nowNanos) {
     this.initialBytes = initialBytes;
     limitBytes = initialBytes;
@@ -58,7 +64,25 @@ final class SendWindow {
   }
 
   boolean hasCapacity() {
-    return sentBytes - confirmedBytes < limitBytes;
+    return sentBytes - confirmedBytes < limitBytes && !baseDelay.isMeasuring();
+  }
+
+  /** Returns whether the window is closed for a measurement, which needs probes. */
+  boolean isMeasuring() {
+    return baseDelay.isMeasuring();
+  }
+
+  /** {@code hasWaited} tells whether a writer has recently waited for capacity. */
+  void handleTick(boolean hasWaited, long wallClockMillis, long nowNanos) {
+    baseDelay.handleTick(hasWaited, queueingNanos, wallClockMillis, nowNanos);
+    if (baseDelay.isMeasuring()) {
+      if ((double) baseDelay.getRiseNanos() > MAX_TARGET_NANOS) {
+        // The limit has shrunk for a delay that was no queue, and would regrow in many long rounds.
+        limitBytes = Math.max(limitBytes, initialBytes);
+      }
+      burstEndBytes = sentBytes + limitBytes;
+      queueingNanos = 0;
+    }
   }
 
   long getLimitBytes() {
@@ -90,16 +114,25 @@ final class SendWindow {
     }
     confirmedBytes = Math.max(confirmedBytes, probe.sentBytes());
     long delayNanos = Math.max(0, nowNanos - probe.sentNanos() - reply.syncNanos());
-    baseDelay.addSample(delayNanos);
     long pauseNanos = reply.pauseNanos() + senderPauseNanos;
-    roundQueueingSumNanos += Math.max(0, delayNanos - baseDelay.getNanos() - pauseNanos);
-    roundReplyCount++;
-    if (probe.sentNanos() < roundStartNanos || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
+    baseDelay.addProbe(probe.sentNanos(), delayNanos, nowNanos);
+    if (probe.sentBytes() < burstEndBytes) {
+      startRound(nowNanos);
       return;
     }
-    // Jitter moves a limit at the minimum slightly above it in some rounds.
-    baseDelay.endRound(limitBytes < 2 * MIN_LIMIT_BYTES);
+    baseDelay.addJitterSample(Math.max(0, delayNanos - pauseNanos));
+    roundQueueingSumNanos += Math.max(0, delayNanos - baseDelay.getNanos() - pauseNanos);
+    roundReplyCount++;
+    if (probe.sentNanos() < roundStartNanos
+        || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
+      return;
+    }
+    queueingNanos = roundQueueingSumNanos / roundReplyCount;
     updateLimit(writerCount, nowNanos - probe.sentNanos(), nowNanos - roundStartNanos);
+    startRound(nowNanos);
+  }
+
+  private void startRound(long nowNanos) {
     roundStartNanos = nowNanos;
     roundStartBytes = confirmedBytes;
     roundQueueingSumNanos = 0;
@@ -109,12 +142,16 @@ final class SendWindow {
 
   private void updateLimit(int writerCount, long roundTripNanos, long roundNanos) {
     double baseDelayNanos = (double) baseDelay.getNanos();
-    double queueingNanos = (double) roundQueueingSumNanos / roundReplyCount;
     double shareBytes = (double) limitBytes / writerCount;
     double targetNanos =
         Math.min(MAX_TARGET_NANOS, TARGET_STEP_NANOS * Math.log(MAX_SHARE_BYTES / shareBytes));
-    double factor =
-        Math.max(MIN_FACTOR, Math.exp(GAIN * (targetNanos - queueingNanos) / TARGET_STEP_NANOS));
+    double deviationNanos = targetNanos - (double) queueingNanos;
+    // A queue grows by the same part of the round trip as the limit, so a long one needs less gain.
+    double gain = GAIN / TARGET_STEP_NANOS;
+    if ((double) queueingNanos > targetNanos / 2) {
+      gain = Math.min(gain, 0.5 / (baseDelayNanos + targetNanos));
+    }
+    double factor = Math.max(MIN_FACTOR, Math.exp(gain * deviationNanos));
     double bytesPerNano = (double) (confirmedBytes - roundStartBytes) / (double) roundNanos;
     long neededBytes =
         Math.max(
@@ -123,7 +160,7 @@ final class SendWindow {
     long keptBytes = Math.max(initialBytes, (long) (DECAY_FACTOR * (double) limitBytes));
     long maxBytes =
         Math.min(MAX_LIMIT_BYTES, Math.max(Math.min(limitBytes, keptBytes), neededBytes));
-    if (queueingNanos > 2 * MAX_TARGET_NANOS) {
+    if ((double) queueingNanos > 2 * MAX_TARGET_NANOS) {
       // The capacity has dropped, and halving the limit would take several of these long rounds.
       maxBytes = Math.min(maxBytes, (long) (bytesPerNano * (baseDelayNanos + MAX_TARGET_NANOS)));
     }
