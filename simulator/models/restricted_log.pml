@@ -27,7 +27,9 @@ bool is_recovering, has_reported[3], is_trusted[3], reports_entry[3], reports_co
 #ifdef TRUST_RESTARTED
 #define IS_TRUSTED(n) true
 #else
-#define IS_TRUSTED(n) (!has_restarted[n])
+/* A restarted node knows from its machine's memory whether it has confirmed. Without that memory it
+   does not count, which is covered because the recovery need not use a trusted report. */
+#define IS_TRUSTED(n) (!has_restarted[n] || !has_confirmed[n] || is_compared[n])
 #endif
 #ifdef SERVE_UNSYNCED
 #define IS_DECIDED(n) is_compared[n]

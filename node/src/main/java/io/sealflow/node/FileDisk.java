@@ -5,6 +5,7 @@ import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.FileMapping;
+import io.sealflow.protocol.env.MachineMemory;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -346,6 +347,11 @@ final class FileDisk implements Disk {
   @Override
   public DiskClaims getClaims() {
     return claims;
+  }
+
+  @Override
+  public MachineMemory openMachineMemory() {
+    return new TmpfsMemory(TmpfsMemory.DEFAULT_DIRECTORY, directory);
   }
 
   @Override

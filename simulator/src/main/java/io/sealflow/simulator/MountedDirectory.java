@@ -4,6 +4,7 @@ import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.FileMapping;
+import io.sealflow.protocol.env.MachineMemory;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -182,6 +183,11 @@ final class MountedDirectory implements Disk {
   @Override
   public DiskClaims getClaims() {
     return disk.getClaims();
+  }
+
+  @Override
+  public MachineMemory openMachineMemory() {
+    return disk.openMachineMemory();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.sealflow.simulator;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskClaim;
 import io.sealflow.protocol.env.DiskClaims;
+import io.sealflow.protocol.env.MachineMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class SimulatedDisk {
   private final Simulation simulation;
   private final SimulatedNode node;
   private final SplittableRandom random;
+  private final TreeMap<Integer, long[]> memorySlots = new TreeMap<>();
   private StoredDirectory root = new StoredDirectory();
   private FileSystem fileSystem = new FileSystem();
   private DiskClaim claim = DiskClaim.NONE;
@@ -200,7 +202,22 @@ public final class SimulatedDisk {
     };
   }
 
+  MachineMemory openMachineMemory() {
+    return new MachineMemory() {
+      @Override
+      public List<long[]> readSlots() {
+        return List.copyOf(memorySlots.values());
+      }
+
+      @Override
+      public void writeSlot(int index, long[] values) {
+        memorySlots.put(index, values.clone());
+      }
+    };
+  }
+
   void losePower(boolean keepsSomeWrites) {
+    memorySlots.clear();
     double survivalProbability = keepsSomeWrites ? random.nextInt(5) / 4.0 : 0;
     root.losePower(() -> random.nextDouble() < survivalProbability);
   }

@@ -55,12 +55,28 @@ class FalseOffsetTest {
   }
 
   @Test
-  void recoveryBesideARestartedReplicaWaitsForTheAbsentOne() {
+  void trueOffsetEndsASegmentWhoseRecoveryWouldNeedAllReplicas() {
     Producer producer = cluster.openProducer(process);
     cluster.await(producer.send(List.of(0, 100, 1)));
     cluster.runFor(100);
 
     cluster.ingestNodes.get(2).crash();
+    cluster.ingestNodes.get(1).getDisk().wipe();
+    cluster.ingestNodes.get(1).restart();
+    cluster.await(producer.send(List.of(1, 100, 1)));
+    cluster.runFor(1000);
+
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void recoveryBesideARebootedReplicaWaitsForTheAbsentOne() {
+    Producer producer = cluster.openProducer(process);
+    cluster.await(producer.send(List.of(0, 100, 1)));
+    cluster.runFor(100);
+
+    cluster.ingestNodes.get(2).crash();
+    cluster.ingestNodes.get(1).losePower();
     cluster.ingestNodes.get(1).getDisk().wipe();
     cluster.ingestNodes.get(1).restart();
 
@@ -80,11 +96,15 @@ class FalseOffsetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rollCannotWithdrawAServedEntry(boolean changesLeader) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void rollCannotWithdrawAServedEntry(boolean changesLeader, boolean isThirdCutOff) {
     SimulatedClient writer = cluster.simulation.addClient(new Principal(Role.PRODUCER, "*"));
     Producer producer = cluster.openProducer(writer);
-    cluster.ingestNodes.get(2).crash();
+    if (isThirdCutOff) {
+      cluster.simulation.getNetwork().isolate(2);
+    } else {
+      cluster.ingestNodes.get(2).crash();
+    }
     cluster.await(producer.send(List.of(0, 100, 1)));
     cluster.runFor(1000);
     writer.crash();
@@ -93,7 +113,11 @@ class FalseOffsetTest {
     cluster.ingestNodes.get(0).crash();
     cluster.ingestNodes.get(1).getDisk().wipe();
     cluster.ingestNodes.get(1).restart();
-    cluster.ingestNodes.get(2).restart();
+    if (isThirdCutOff) {
+      cluster.simulation.getNetwork().heal();
+    } else {
+      cluster.ingestNodes.get(2).restart();
+    }
     if (changesLeader) {
       cluster.consensus.deposeLeader();
     }

@@ -26,10 +26,24 @@ class LaggingReplicaTest {
     assertThat(acknowledgement).isCompleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restrictedRollSkipsTheGapBesideARestartedReplica(int restartedId) {
+    CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
+    cluster.ingestNodes.get(restartedId).restart();
+
+    cluster.runFor(10_000);
+    assertThat(acknowledgement).isCompleted();
+
+    cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+    cluster.runFor(2000);
+    assertThat(cluster.getServedIds(FIRST_LOG)).containsExactly(0L, 1L);
+  }
+
   /** The dead replica may have served entries that only it and a lost disk held. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void restrictedRollWaitsForADeadReplicaIfAnotherHasRestarted(int restartedId) {
+  void restrictedRollWaitsForADeadReplicaIfAnotherHasLostPower(int restartedId) {
     CompletableFuture<?> acknowledgement = sendBehindGap(Principal.Role.PRODUCER);
     cluster.ingestNodes.get(restartedId).losePower();
     cluster.ingestNodes.get(restartedId).restart();

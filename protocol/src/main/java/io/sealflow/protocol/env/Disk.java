@@ -34,6 +34,11 @@ public interface Disk {
   /** Returns the nodes' claims to the free bytes. */
   DiskClaims getClaims();
 
+  /** Opens the memory that the machine keeps for the node whose data directory this is. */
+  default MachineMemory openMachineMemory() {
+    return MachineMemory.NONE;
+  }
+
   /** Returns the size of the files in this directory and below it. It visits each of them. */
   long measureUsedBytes();
 

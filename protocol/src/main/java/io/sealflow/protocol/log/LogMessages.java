@@ -172,6 +172,7 @@ public final class LogMessages implements MessageCatalog {
    * The durable tail of a fenced replica.
    *
    * @param epoch the epoch of the recovery
+   * @param incarnation the earliest start of the node whose acknowledged entries the tail includes
    * @param isShortened whether corruption has removed entries that the replica may have
    *     acknowledged
    * @param comparedOffset the end of the tail's entries that no replica will replace

@@ -102,6 +102,7 @@ final class AppendHandler {
   private final Journal journal;
   private final SyncScheduler syncs;
   private final EntryComparator comparator;
+  private final VoteMemory votes;
   private final PeerOutbox<Acknowledgement> outbox;
   private final LogMap<WriterSession> sessions = new LogMap<>();
   private final ArrayDeque<DeferredAppend> deferredAppends = new ArrayDeque<>();
@@ -127,7 +128,9 @@ final class AppendHandler {
       ClusterMetadata metadata,
       Journal journal,
       SyncScheduler syncs,
-      EntryComparator comparator) {
+      EntryComparator comparator,
+      VoteMemory votes) {
+    this.votes = votes;
     this.syncs = syncs;
     syncs.setGroupListener(this::syncTails);
     this.comparator = comparator;
@@ -534,6 +537,7 @@ final class AppendHandler {
   /** {@code offset} was reached before any fence, so a recovery learns at least this tail. */
   private void acknowledgeOffset(WriterSession session, long segmentNumber, long offset) {
     if (session.peer != null) {
+      votes.recordAcknowledgement(session.replica, segmentNumber, offset);
       outbox.add(
           session.peer,
           new Acknowledgement(

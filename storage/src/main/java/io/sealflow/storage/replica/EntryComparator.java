@@ -88,6 +88,7 @@ final class EntryComparator {
   private final Journal journal;
   private final SyncScheduler syncs;
   private final LogMap<LogReplica> replicas;
+  private final VoteMemory votes;
   private final Consumer<LogReplica> onCompared;
   private final PeerOutbox<EntryHash> outbox;
   private final PeerOutbox<ComparedOffset> offsetOutbox;
@@ -106,7 +107,9 @@ final class EntryComparator {
       Journal journal,
       SyncScheduler syncs,
       LogMap<LogReplica> replicas,
+      VoteMemory votes,
       Consumer<LogReplica> onCompared) {
+    this.votes = votes;
     this.context = context;
     this.journal = journal;
     this.syncs = syncs;
@@ -240,6 +243,7 @@ final class EntryComparator {
       syncs.syncWithNextGroup(
           () -> {
             if (isOpen(replica, epoch)) {
+              votes.recordConfirmation(replica.log, compared.offset());
               replica.addEvidence(epoch, CommitEvidence.ofConfirmation(compared.offset()));
               sendToPeers(tail, offsetOutbox, compared, ENCODED_OFFSET_BYTES);
             }

@@ -62,6 +62,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
   private final GapFiller gapFiller;
   private final CommitListeners listeners = new CommitListeners();
   private final EntryComparator comparator;
+  private final VoteMemory votes;
   private final LogMap<LogReplica> replicas = new LogMap<>();
   private final List<LogReplica> sortedReplicas = new ArrayList<>();
 
@@ -78,8 +79,9 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     this.controller = controller;
     this.journal = journal;
     SyncScheduler syncs = new SyncScheduler(context.loop(), journal);
-    comparator = new EntryComparator(context, journal, syncs, replicas, this::handleFilledGap);
-    appendHandler = new AppendHandler(context, metadata, journal, syncs, comparator);
+    votes = new VoteMemory(context.disk().openMachineMemory(), context.incarnation());
+    comparator = new EntryComparator(context, journal, syncs, replicas, votes, this::handleFilledGap);
+    appendHandler = new AppendHandler(context, metadata, journal, syncs, comparator, votes);
     gapFiller =
         new GapFiller(context, metadata, journal, replicas, comparator, this::handleFilledGap);
     new FetchServer(context, journal, replicas);
@@ -234,6 +236,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
       if (registered) {
         Set<LogId> storedLogs = new HashSet<>(journal.getLogs());
         metadata.getWrittenLogs().forEach(log -> applyRecord(log, storedLogs.contains(log.id())));
+        votes.inheritVotes(Objects.requireNonNull(node).previousIncarnation(), replicas);
         appendHandler.retryDeferredAppends();
       }
       return;
@@ -296,7 +299,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     }
     if (replica.getRecord().status() == WrittenLog.Status.RECOVERING) {
       recoveringControllers.put(replica.log, peer);
-      replica.setRecoveryTarget(update.recoveryTarget());
+      replica.setRecoveryTarget(Math.max(update.recoveryTarget(), votes.getRequiredOffset(replica.log, tail)));
       reportTail(replica, tail, peer);
       gapFiller.checkReplica(replica);
     }
@@ -307,7 +310,7 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
         new LogMessages.TailReport(
             replica.log,
             replica.getRecord().epoch(),
-            context.incarnation(),
+            votes.getIntactIncarnation(replica, tail),
             replica.hasShortenedTail(),
             tail.getOffset(),
             Math.min(replica.getComparedOffset(tail.epoch), tail.getOffset()),

@@ -1,0 +1,51 @@
+package io.sealflow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TmpfsMemoryTest {
+  private static final Path DATA_DIRECTORY = Path.of("/data/node-0");
+  private static final long[] FIRST_VALUES = {1, 2, 3, 4, 5, 6, 7, Long.MIN_VALUE};
+  private static final long[] SECOND_VALUES = {8, 7, 6, 5, 4, 3, 2, 1};
+
+  @TempDir Path directory;
+
+  @Test
+  void nextStartOfTheSameNodeReadsTheLatestSlots() {
+    TmpfsMemory memory = new TmpfsMemory(directory, DATA_DIRECTORY);
+    memory.writeSlot(0, SECOND_VALUES);
+    memory.writeSlot(1, SECOND_VALUES);
+    memory.writeSlot(0, FIRST_VALUES);
+
+    assertThat(new TmpfsMemory(directory, DATA_DIRECTORY).readSlots())
+        .containsExactly(FIRST_VALUES, SECOND_VALUES);
+    assertThat(new TmpfsMemory(directory, Path.of("/data/node-1")).readSlots()).isEmpty();
+  }
+
+  @Test
+  void fileThatOthersCanWriteIsIgnored() throws IOException {
+    new TmpfsMemory(directory, DATA_DIRECTORY).writeSlot(0, FIRST_VALUES);
+    try (Stream<Path> files = Files.list(directory)) {
+      Files.setPosixFilePermissions(
+          files.findFirst().orElseThrow(), PosixFilePermissions.fromString("rw-rw-rw-"));
+    }
+
+    assertThat(new TmpfsMemory(directory, DATA_DIRECTORY).readSlots()).isEmpty();
+  }
+
+  @Test
+  void machineWithoutATmpfsLosesEverySlot() {
+    TmpfsMemory memory = new TmpfsMemory(directory.resolve("absent"), DATA_DIRECTORY);
+
+    memory.writeSlot(0, FIRST_VALUES);
+
+    assertThat(memory.readSlots()).isEmpty();
+  }
+}
