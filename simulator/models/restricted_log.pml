@@ -73,7 +73,7 @@ inline restart_node(n) {
   :: d_step { !is_compared[n] && is_compared[peer] -> entry[n] = entry[peer]; is_compared[n] = true } \
   :: d_step { entry[n] == 0 && ((!has_restarted[n] && end_offset == NONE) || ALLOWS_COPY(other, peer)) -> \
        entry[n] = entry[peer] } \
-  :: d_step { IS_DECIDED(n) && !is_fenced[n] && HAS_CONFIRMED(peer) -> serve_entry(n) } \
+  :: d_step { IS_DECIDED(n) && !is_fenced[n] && HAS_CONFIRMED(peer) -> has_confirmed[n] = true; serve_entry(n) } \
   :: d_step { end_offset == NONE && is_trusted[n] && is_trusted[peer] -> \
        record_end((reports_compared[n] || reports_compared[peer])) }
 

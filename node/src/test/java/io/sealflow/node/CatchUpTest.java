@@ -418,7 +418,8 @@ class CatchUpTest {
     addIngestNodesUnderOverload(job, 3 * capacity);
     runLoad(3 * capacity, 20);
 
-    assertThat(measureThroughput(3 * capacity, 10)).isGreaterThan(4L * capacity * 8 / 10);
+    int minPercent = job == Job.ORDER ? 90 : 80;
+    assertThat(measureThroughput(3 * capacity, 10)).isGreaterThan(4L * capacity * minPercent / 100);
     runLoad(0, 30);
     assertCurrent();
   }

@@ -10,6 +10,7 @@ import io.sealflow.protocol.feed.FeedMessages.Fragment;
 import io.sealflow.protocol.feed.FeedMessages.Positions;
 import io.sealflow.protocol.feed.FeedMessages.StreamStatus;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -47,6 +48,9 @@ final class ReaderStream {
   /** By position in {@link #logIndexes}, the end of the chunks that have been taken. */
   private final long[] takenOffsets;
 
+  /** Likewise, the end of the chunks that have arrived. */
+  private final long[] receivedOffsets;
+
   private final Queue<ReceivedChunk> chunks = new ArrayDeque<>();
   private @Nullable ChunkAssembler assembler;
   private long receivedCount;
@@ -73,6 +77,7 @@ final class ReaderStream {
     window = new StreamWindow(reader.getBuffer().getSparePool());
     logIndexes = start.logIndexes();
     takenOffsets = start.offsets().clone();
+    receivedOffsets = start.offsets().clone();
   }
 
   boolean readsLogsOf(@Nullable Positions positions) {
@@ -145,8 +150,13 @@ final class ReaderStream {
 
   /** Returns whether the taken chunks end below {@code offsets} in a log of this stream. */
   boolean hasTakenLessThan(long[] offsets) {
+    return isBelow(takenOffsets, offsets);
+  }
+
+  /** {@code streamOffsets} are by position in {@link #logIndexes}, and {@code offsets} by log. */
+  private boolean isBelow(long[] streamOffsets, long[] offsets) {
     for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
-      if (takenOffsets[slot] < offsets[logIndexes[slot]]) {
+      if (streamOffsets[slot] < offsets[logIndexes[slot]]) {
         return true;
       }
     }
@@ -166,9 +176,7 @@ final class ReaderStream {
       bufferedBytes -= received.sizeBytes;
     }
     if (chunk != null) {
-      for (FeedChunk.Range range : chunk.ranges()) {
-        takenOffsets[Arrays.binarySearch(logIndexes, range.logIndex())] = range.toOffset();
-      }
+      advanceOffsets(takenOffsets, chunk);
     }
     if (isOpen && unreportedBytes >= getWindowBytes() / 4) {
       requestPoll();
@@ -178,7 +186,7 @@ final class ReaderStream {
 
   /** Polls before the server runs out of ranges: when it knows at most half of the pending ones. */
   void onRangeRequested(int pendingRangeCount) {
-    if (2 * ++unreportedRangeCount >= pendingRangeCount && !reader.readsAhead()) {
+    if (2 * ++unreportedRangeCount >= Math.min(pendingRangeCount, MAX_RANGES_PER_POLL) && !reader.readsAhead()) {
       requestPoll();
     }
   }
@@ -192,9 +200,24 @@ final class ReaderStream {
     window.resizeWindow(reader.getStreamShareBytes(), unreportedBytes, bufferedBytes);
     unreportedBytes = 0;
     unreportedRangeCount = 0;
-    List<long[]> rangeEnds =
-        reader.getRangeEnds().stream().limit(MAX_RANGES_PER_POLL).map(this::selectLogs).toList();
-    return new Demand(id, consumedCount, getWindowBytes(), rangeEnds, reader.readsAhead());
+    return new Demand(id, consumedCount, getWindowBytes(), selectRanges(), reader.readsAhead());
+  }
+
+  /** If not all pending ranges fit a poll, it omits those that add nothing to this stream. */
+  private List<long[]> selectRanges() {
+    boolean isTruncated = reader.getRangeEnds().size() > MAX_RANGES_PER_POLL;
+    List<long[]> selected = new ArrayList<>();
+    long[] previousEnd = receivedOffsets;
+    for (long[] rangeEnd : reader.getRangeEnds()) {
+      if (!isTruncated || isBelow(previousEnd, rangeEnd)) {
+        previousEnd = selectLogs(rangeEnd);
+        selected.add(previousEnd);
+      }
+      if (selected.size() == MAX_RANGES_PER_POLL) {
+        break;
+      }
+    }
+    return selected;
   }
 
   private int getWindowBytes() {
@@ -250,6 +273,12 @@ final class ReaderStream {
     }
   }
 
+  private void advanceOffsets(long[] streamOffsets, FeedChunk chunk) {
+    for (FeedChunk.Range range : chunk.ranges()) {
+      streamOffsets[Arrays.binarySearch(logIndexes, range.logIndex())] = range.toOffset();
+    }
+  }
+
   private long[] selectLogs(long[] offsets) {
     long[] selected = new long[logIndexes.length];
     for (int slot = 0; slot < logIndexes.length && logIndexes[slot] < offsets.length; slot++) {
@@ -281,6 +310,7 @@ final class ReaderStream {
         return;
       }
       assembler = null;
+      advanceOffsets(receivedOffsets, chunk);
       receivedEntryCount += chunk.getEntryCount();
     }
     chunks.add(

@@ -28,7 +28,16 @@ public final class CutDriver implements InputDriver {
   private static final int MAX_ROWS_PER_CALL = 1 << 15;
 
   /** The cuts that are requested ahead. With up to 100 cuts a second, more than a round trip. */
-  private static final int MAX_REQUESTED_CUTS = 64;
+  private static final int MIN_REQUESTED_CUTS = 64;
+
+  /**
+   * After an overload, the cuts of several seconds advance only the logs of one server. The other
+   * servers idle unless the requested cuts reach beyond those (journal/ingest-scale-out.md).
+   */
+  private static final int MAX_REQUESTED_CUTS = 1024;
+
+  /** Bounds the memory of the cuts beyond the minimum, each of which has an offset for each log. */
+  private static final int MAX_REQUESTED_OFFSETS = 1 << 15;
 
   private static final int CUT_WINDOW_BYTES = 1 << 20;
 
@@ -48,6 +57,7 @@ public final class CutDriver implements InputDriver {
 
   private final Queue<LogEntry> laterCuts = new ArrayDeque<>();
   private long cutOffset;
+  private int requestedCutLimit = MIN_REQUESTED_CUTS;
 
   // The progress within the cut at cutOffset.
   private int inputIndex;
@@ -156,15 +166,18 @@ public final class CutDriver implements InputDriver {
 
   /** Requests the ranges of the next cuts, and reads beyond them only if no later cut is known. */
   private void requestCuts() {
-    while (cuts.size() < MAX_REQUESTED_CUTS && fetchCut()) {
+    while (cuts.size() < requestedCutLimit && fetchCut()) {
       LogEntry entry = laterCuts.remove();
       cuts.add(entry);
       if (entry instanceof LogEntry.Cut cut) {
         cut.inputs().forEach(this::requestRange);
+        int logCount = cut.inputs().stream().mapToInt(input -> input.offsets().length).sum();
+        requestedCutLimit =
+            Math.clamp(MAX_REQUESTED_OFFSETS / Math.max(1, logCount), MIN_REQUESTED_CUTS, MAX_REQUESTED_CUTS);
       }
     }
     if (!cuts.isEmpty()) {
-      boolean isLastCutRequested = cuts.size() < MAX_REQUESTED_CUTS;
+      boolean isLastCutRequested = cuts.size() < MIN_REQUESTED_CUTS;
       buffers.forEach(
           buffer -> buffer.getInput().setReadAhead(isLastCutRequested && buffer.hasSpace()));
     }
