@@ -79,3 +79,5 @@ Removing that rule closed only one of four paths. `restricted_log.pml` has a cou
 **Cost.** Under a `producer` credential, a delivery waits for one more group commit; an acknowledgement does not. The comparison is a journal record of its own with 16 bytes, because the attachment holds the producer's whole state.
 The sync could be omitted when all voters' hashes are equal, since no other entry exists then. That was not built, and throughput was not measured.
 The last row waits for good, which needs a faulty client, an absent node and then a lost disk.
+
+The [vote memory](vote-memory.md) later ended the wait for a restarted process whose machine has kept running.

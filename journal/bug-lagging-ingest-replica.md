@@ -21,4 +21,6 @@ Without a controller leader, or if only the writer has lost the replica, they do
 
 **Since** the [third round](bug-differing-entries.md#the-third-round-the-log-waits), the rule again needs two replicas that have not restarted. Otherwise the log waits for the dead one, on purpose.
 
+**Since** the [vote memory](vote-memory.md), a replica whose process has restarted counts again. The log waits only after a reboot of its machine (`restricted-producer-stops-after-reboot`).
+
 **Test.** `LaggingReplicaTest`.

@@ -157,3 +157,19 @@ The suspect was `a0822c6b`, but in that run no node was relieved until the last 
 
 These runs preceded the condition. The first change alone gave 326, 291, 357 and 335 with seeds 1 to 4. **Seed 4 is worse, and seeds 2 and 7 still miss the limit.**
 With seeds 1 to 4 the logs are now divided evenly, but single nodes still idle for up to 12 s, and output varies from 100,000 to 590,000 between samples of 2 s. Readers that leave for another zone's server are the suspect; they were not traced.
+
+## Cuts that advance one log
+
+A change of the send window's timing made that test fail again, at 306,000 events/s. A trace of the readers' servers refuted the suspect: they left for other zones only briefly.
+But the same nodes idled in all three zones at once, so the cause was in the data. When a log moves to an added node, its producer sends its buffer at once, and for 30 to 100 cuts only that log advances.
+A shard requested 64 cuts ahead, so only that log's server had work.
+
+A shard now requests up to 1,024 cuts, fewer if they hold more than 32,768 offsets. A poll still names 64 ranges, but skips those in which its server has nothing to send.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Before, thousand events/s | 306 | 306 | 328 | | | | 294 | |
+| Polls of 1,024 ranges, which grow with the number of logs | 392 | 380 | 417 | | | | 402 | |
+| **Polls of 64 selected ranges** | 391 | 394 | 427 | 430 | 395 | 458 | 401 | 407 |
+
+Linear is 384; more is possible for 10 s because rows have been evaluated ahead. The test now requires 90% of linear in the mode ORDER. A source with over 512 logs gains nothing, and real processes were not measured.

@@ -24,6 +24,7 @@ three controllers, ingest nodes and workers as processes, and for 60 s a limit t
 A probe follows each eighth of a connection's window, and the replica answers it after its sync. One delay thus covers the link, the loop and the disk.
 
 - The tolerated queueing is 50 ms times the logarithm of 16 MiB over a writer's share, so connections that see one queue converge on equal shares.
+- The path's own delay is [measured by draining the queue](bug-higher-latency-throttles-producers.md#second-fix-measuring-the-path).
 - The replica reports the part of the delay that a smaller window would not shorten: the disk's latency while its write queue is short, and pauses of its loop.
 - The sender subtracts the pauses of its own loop ([the bug](bug-slow-callbacks-throttle-other-output.md)).
 - Under contention, entries shrink to a writer's share, so each has a turn in about one round trip.
@@ -34,7 +35,7 @@ A probe follows each eighth of a connection's window, and the replica answers it
 | Attempt | Result |
 |---|---|
 | A window of the last round's rate times 200 ms, with an additive increase | It jumped between 60 KiB and 1 MiB, and a connection with 8 producers got as much as one with 38 |
-| Taking any delay that remains at the least window for the path's latency | Not run for long: a small connection would raise its estimate and push the others to do the same, without a bound. Now the estimate rises by at most 600 ms. Requiring a steady delay as well throttled paths with jitter |
+| Taking any delay that remains at the least window for the path's latency | Not run for long: a small connection would raise its estimate and push the others to do the same, without a bound. A limit of 600 ms on the rise throttled longer paths. Requiring a steady delay as well throttled paths with jitter |
 | Counting the loop's pauses as queueing | `CatchUpTest` fell from 345,000 to 173,000 events/s after nodes were added |
 | One initial window of 256 KiB | A worker's burst of output took several round trips. Workers start with 4 MiB |
 | Feed slices of up to 100 ms instead of 10, under the core limit | About the same output in one run; withdrawn |
@@ -61,9 +62,7 @@ The compilers took up to half of the core quota, and an offered 1.1M events/s ga
 
 ## Costs
 
-- A path whose latency rises after connecting is throttled until the delay has been steady, or the window at its minimum, for 12 rounds: about 20 s at 300 to 600 ms ([the bug](bug-higher-latency-throttles-producers.md)).
-- By the formula, not by measurement, three cases stay throttled: a rise beyond about 900 ms; jitter whose mean is over about 350 ms above the least delay; and a rise with jitter that shrinks the window, but not below 32 KiB. A mean rise of 250 ms leaves each writer about 110 KiB for a round trip.
-- A connection that real queueing holds at the minimum window for 12 rounds then tolerates up to 600 ms more of it.
+- A path whose latency rises after connecting is throttled for 10 to 30 s, and the measurements of the path have [costs of their own](bug-higher-latency-throttles-producers.md#second-fix-measuring-the-path).
 - With a saturated link and syncs of 1 to 600 ms together, an early version used 71% of the link in the simulator.
 - A client's burst beyond 256 KiB on a new connection takes more than one round trip.
 - At feature level 4 there are no probes, and so no window.
@@ -75,4 +74,3 @@ The compilers took up to half of the core quota, and an offered 1.1M events/s ga
 - **The third replica.** Commits follow the faster two, so more is acknowledged than three copies allow, and the third fetches the rest later.
 - **Checkpoints of waiting rows** still take a fifth to a third of a saturated disk. Producers advance unevenly, so output is slower than input.
 - **Input is not limited by evaluation.** Under the core limit, a node accepts three times what it evaluates. Slowing appends for a lagging feed would also slow them during every catch-up, and was not built.
-- `CatchUpTest.addedIngestNodesEvaluateTheBacklogOfOverloadedOnes` depends on which logs move. With the seeds 2 and 3 it fails without the window too.

@@ -137,8 +137,14 @@ class ProducerOverloadTest {
 
   /** {@code unthrottledRate} is the events per second that these delays allow without a window. */
   @ParameterizedTest
-  @CsvSource({"1500, 1501, 1, 16000", "500, 1500, 1, 20000", "10, 1000, 50, 45000", "5, 300, 25, 100000"})
-  void rateRecoversFromAnyRiseOfTheLatency(int minDelayMillis, int maxDelayMillis, int stepsPerDraw, long unthrottledRate) {
+  @CsvSource({
+    "1500, 1501, 1, 16000",
+    "500, 1500, 1, 20000",
+    "10, 1000, 50, 45000",
+    "5, 300, 25, 100000"
+  })
+  void rateRecoversFromAnyRiseOfTheLatency(
+      int minDelayMillis, int maxDelayMillis, int stepsPerDraw, long unthrottledRate) {
     loads.subList(2, PRODUCER_COUNT).clear();
     batchEventCount = 1000;
     maxPendingBatchCount = 256;
@@ -196,12 +202,16 @@ class ProducerOverloadTest {
 
   private void runLoadWithDelays(Duration duration, Delays delays, SplittableRandom random) {
     for (long step = 0; step < duration.dividedBy(STEP); step++) {
-      if (step % delays.stepsPerDraw == 0) { for (SimulatedNode node : simulation.getNodes()) {
-        Duration requestDelay = Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
-        Duration replyDelay = Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
-        simulation.getNetwork().setDelay(process.getAddress(), node.getAddress(), requestDelay);
-        simulation.getNetwork().setDelay(node.getAddress(), process.getAddress(), replyDelay);
-      }}
+      if (step % delays.stepsPerDraw == 0) {
+        for (SimulatedNode node : simulation.getNodes()) {
+          Duration requestDelay =
+              Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
+          Duration replyDelay =
+              Duration.ofMillis(random.nextInt(delays.minMillis, delays.maxMillis));
+          simulation.getNetwork().setDelay(process.getAddress(), node.getAddress(), requestDelay);
+          simulation.getNetwork().setDelay(node.getAddress(), process.getAddress(), replyDelay);
+        }
+      }
       runLoad(STEP);
     }
   }

@@ -186,7 +186,8 @@ final class ReaderStream {
 
   /** Polls before the server runs out of ranges: when it knows at most half of the pending ones. */
   void onRangeRequested(int pendingRangeCount) {
-    if (2 * ++unreportedRangeCount >= Math.min(pendingRangeCount, MAX_RANGES_PER_POLL) && !reader.readsAhead()) {
+    if (2 * ++unreportedRangeCount >= Math.min(pendingRangeCount, MAX_RANGES_PER_POLL)
+        && !reader.readsAhead()) {
       requestPoll();
     }
   }

@@ -3,9 +3,9 @@ package io.sealflow.logclient.writer;
 import java.util.LongSummaryStatistics;
 
 /**
- * Estimates the part of a connection's mean delay that is due to jitter. Only scatter to both sides and
- * in two consecutive periods counts, so a spike, a drained queue or the onset of an overload does
- * not.
+ * Estimates the part of a connection's mean delay that is due to jitter. Only scatter to both sides
+ * and in two consecutive periods counts, so a spike, a drained queue or the onset of an overload
+ * does not.
  */
 final class Jitter {
   private LongSummaryStatistics delays = new LongSummaryStatistics();

@@ -123,8 +123,7 @@ final class SendWindow {
     baseDelay.addJitterSample(Math.max(0, delayNanos - pauseNanos));
     roundQueueingSumNanos += Math.max(0, delayNanos - baseDelay.getNanos() - pauseNanos);
     roundReplyCount++;
-    if (probe.sentNanos() < roundStartNanos
-        || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
+    if (probe.sentNanos() < roundStartNanos || nowNanos - roundStartNanos < MIN_ROUND_NANOS) {
       return;
     }
     queueingNanos = roundQueueingSumNanos / roundReplyCount;

@@ -35,7 +35,8 @@ class SendWindowTest {
 
   @ParameterizedTest
   @CsvSource({"1, 50, 1000", "6, 50, 1000", "6, 1000, 1000", "40, 50, 2000", "40, 1000, 2000"})
-  void queueStaysShortUnderLastingOverload(int connectionCount, int maxClockOffsetMillis, int queueLimitMillis) {
+  void queueStaysShortUnderLastingOverload(
+      int connectionCount, int maxClockOffsetMillis, int queueLimitMillis) {
     addConnections(connectionCount, maxClockOffsetMillis);
     runLink(30);
 
@@ -123,6 +124,8 @@ class SendWindowTest {
   }
 
   private long sumConfirmedBytes() {
-    return connections.stream().mapToLong(connection -> connection.window.getConfirmedBytes()).sum();
+    return connections.stream()
+        .mapToLong(connection -> connection.window.getConfirmedBytes())
+        .sum();
   }
 }

@@ -80,7 +80,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     this.journal = journal;
     SyncScheduler syncs = new SyncScheduler(context.loop(), journal);
     votes = new VoteMemory(context.disk().openMachineMemory(), context.incarnation());
-    comparator = new EntryComparator(context, journal, syncs, replicas, votes, this::handleFilledGap);
+    comparator =
+        new EntryComparator(context, journal, syncs, replicas, votes, this::handleFilledGap);
     appendHandler = new AppendHandler(context, metadata, journal, syncs, comparator, votes);
     gapFiller =
         new GapFiller(context, metadata, journal, replicas, comparator, this::handleFilledGap);
@@ -299,7 +300,8 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
     }
     if (replica.getRecord().status() == WrittenLog.Status.RECOVERING) {
       recoveringControllers.put(replica.log, peer);
-      replica.setRecoveryTarget(Math.max(update.recoveryTarget(), votes.getRequiredOffset(replica.log, tail)));
+      replica.setRecoveryTarget(
+          Math.max(update.recoveryTarget(), votes.getRequiredOffset(replica.log, tail)));
       reportTail(replica, tail, peer);
       gapFiller.checkReplica(replica);
     }

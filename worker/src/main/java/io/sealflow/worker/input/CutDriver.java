@@ -173,7 +173,10 @@ public final class CutDriver implements InputDriver {
         cut.inputs().forEach(this::requestRange);
         int logCount = cut.inputs().stream().mapToInt(input -> input.offsets().length).sum();
         requestedCutLimit =
-            Math.clamp(MAX_REQUESTED_OFFSETS / Math.max(1, logCount), MIN_REQUESTED_CUTS, MAX_REQUESTED_CUTS);
+            Math.clamp(
+                MAX_REQUESTED_OFFSETS / Math.max(1, logCount),
+                MIN_REQUESTED_CUTS,
+                MAX_REQUESTED_CUTS);
       }
     }
     if (!cuts.isEmpty()) {
