@@ -14,10 +14,16 @@ Found by a model-run review of the limits of [forked histories](bug-forked-histo
 
 **Test.** `TimelineRetentionTest`.
 
+## A damaged position counted as absent
+
+One flipped bit in `history-position` let the disk of an abandoned history pass. The name of an empty file now repeats the first position of each timeline, which costs one rename and one sync for each leader.
+A second copy inside the file would not survive its truncation or deletion. Test: `AbandonedHistoryTest.aDiskWithADamagedPositionIsRefusedOnlyIfItIsFromAfterTheBackup`.
+
 ## Still open
 
 | Case | Why |
 |---|---|
 | A cursor that precedes all timelines | No registry of cursors bounds their age. Refusing them would end valid consumers |
-| A directory without a position | Nothing on it tells the histories apart. It is that of an early release, which must open, or its `history-position` is damaged |
+| A directory without a position | Nothing on it tells the histories apart. It is that of an early release, which must open, or it has lost both copies (`abandoned-disk-without-position-is-accepted`). Refusing it would stop all nodes after a power loss that follows their first registration, and emptying it would then lose their data |
+| A damaged position of a history that has had no new leader since the backup | The second copy changes only with the timeline. A backup of stopped nodes always has a new one after it |
 | A node that kept running serves old entries until it reaches a restored controller | It cannot tell a restore from an outage of the controllers, during which it must serve |

@@ -45,6 +45,29 @@ class AbandonedHistoryTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"INGEST, false", "INGEST, true", "WORKER, false", "WORKER, true"})
+  void aDiskWithADamagedPositionIsRefusedOnlyIfItIsFromAfterTheBackup(NodeRole role, boolean isAbandoned) {
+    SimulatedNode node = findNode(role);
+    Runnable restore = takeBackupAndContinue(true);
+    node.loseUnsyncedData();
+    SimulatedDisk.Snapshot laterDisk = node.getDisk().takeSnapshot();
+    if (isAbandoned) {
+      restore.run();
+    }
+    node.getDisk().restore(laterDisk);
+    node.getDisk().corrupt("history-position", 0);
+
+    node.restart();
+
+    if (isAbandoned) {
+      assertRefused(node);
+    } else {
+      simulation.runFor(Duration.ofSeconds(10));
+      assertThat(node.getMetric("sealflow_leader_reachable")).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNodeThatKeepsRunningDuringARestoreStops(boolean hasNewTimeline) {
     SimulatedNode node = findNode(NodeRole.WORKER);

@@ -1,5 +1,7 @@
 package io.sealflow.controller.agent;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.EventLoop;
@@ -14,7 +16,8 @@ import java.util.List;
 
 /**
  * Stores the {@link DiskIdentity} of a node. The cluster id is the name of a directory, whose
- * creation is atomic. The position is overwritten within one sector.
+ * creation is atomic. The position is overwritten within one sector. Its first value in each
+ * timeline is repeated in the name of an empty file, which survives damage to any file's contents.
  *
  * <pre>history-position: timeline number(4) timeline id(8) metadata version(8) checksum(4)</pre>
  */
@@ -22,6 +25,12 @@ final class DiskIdentityStore {
   private static final int POSITION_BYTES = Integer.BYTES + 2 * Long.BYTES;
   private static final int FILE_BYTES = POSITION_BYTES + Integer.BYTES;
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
+  private static final String COPY_PREFIX = "timeline-";
+  private static final Pattern COPY_SYNTAX =
+      Pattern.compile(COPY_PREFIX + "\\p{XDigit}{" + 2 * FILE_BYTES + "}");
+
+  /** A name may need a new block of the directory. */
+  private static final int MIN_COPY_FREE_BYTES = 64 << 10;
 
   private final Disk disk;
   private final Disk clusterIdDirectory;
@@ -29,6 +38,10 @@ final class DiskIdentityStore {
   private final Throttle syncThrottle;
   private long clusterId;
   private HistoryPosition position;
+
+  /** Null until the first position is stored by a release that repeats it. */
+  private @Nullable String copyName;
+
   private boolean isSyncing;
 
   DiskIdentityStore(EventLoop loop, Disk disk) {
@@ -38,7 +51,9 @@ final class DiskIdentityStore {
     clusterId = names.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(names.getFirst());
     positionFile = disk.openFile("history-position");
     disk.syncDirectory(() -> {});
-    position = readPosition(positionFile);
+    copyName =
+        disk.listNames().stream().filter(COPY_SYNTAX.asMatchPredicate()).findFirst().orElse(null);
+    position = readPosition();
     syncThrottle = new Throttle(loop, SYNC_INTERVAL, this::syncPosition);
   }
 
@@ -67,12 +82,30 @@ final class DiskIdentityStore {
         .putInt(latest.timeline().number())
         .putLong(latest.timeline().id())
         .putLong(latest.version());
-    positionFile.write(0, bytes.putInt(computeChecksum(bytes)).flip());
+    bytes.putInt(computeChecksum(bytes));
+    if (isNewTimeline || copyName == null) {
+      storeCopy(bytes.array());
+    }
+    positionFile.write(0, bytes.flip());
     if (isNewTimeline) {
       syncPosition();
     } else {
       syncThrottle.requestRun();
     }
+  }
+
+  private void storeCopy(byte[] bytes) {
+    if (disk.getFreeBytes() < MIN_COPY_FREE_BYTES) {
+      return;
+    }
+    String name = COPY_PREFIX + HexFormat.of().formatHex(bytes);
+    if (copyName == null) {
+      disk.openFile(name).close();
+    } else {
+      disk.rename(copyName, name);
+    }
+    copyName = name;
+    disk.syncDirectory(() -> {});
   }
 
   private void syncPosition() {
@@ -92,14 +125,21 @@ final class DiskIdentityStore {
         });
   }
 
-  /** A damaged file counts as absent, as in a directory of an earlier release. */
-  private static HistoryPosition readPosition(DiskFile file) {
+  private HistoryPosition readPosition() {
     ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES);
-    if (file.read(0, bytes) < FILE_BYTES
-        || bytes.getInt(POSITION_BYTES) != computeChecksum(bytes)) {
+    positionFile.read(0, bytes);
+    HistoryPosition stored = decodePosition(bytes.flip());
+    return stored.equals(HistoryPosition.UNKNOWN) && copyName != null
+        ? decodePosition(
+            ByteBuffer.wrap(HexFormat.of().parseHex(copyName.substring(COPY_PREFIX.length()))))
+        : stored;
+  }
+
+  /** Damaged bytes count as absent, as in a directory of an earlier release. */
+  private static HistoryPosition decodePosition(ByteBuffer bytes) {
+    if (bytes.remaining() < FILE_BYTES || bytes.getInt(POSITION_BYTES) != computeChecksum(bytes)) {
       return HistoryPosition.UNKNOWN;
     }
-    bytes.flip();
     return new HistoryPosition(new Timeline(bytes.getInt(), bytes.getLong()), bytes.getLong());
   }
 
