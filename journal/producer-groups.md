@@ -23,8 +23,7 @@ The rejected options were rejected by reasoning; none was built or measured.
 ## Costs and limits
 
 - A returning producer is refused for keys that the others have sealed meanwhile, also ahead of the clock.
-- A rejected request of a non-member costs a join and a removal, and its name is listed as a former member. The leader keeps the state before that join in memory, so after an election
-  between the two, the member stays until its session and timeout end.
+- A rejected request of a non-member costs a join and a removal, and its name is listed as a former member. The [state before that join](bug-withdrawal-after-election.md) is stored with it.
 - A new HTTP name whose events are all late does not join by sending them, and needs a `PUT`. The first version applied that to expired names too: after its gateway's crash, a producer that ran 8 s behind the others was refused for good, because nothing stopped the closed time. A late event or an accepted seal now returns an expired name, and a malformed request still does not.
 - A withdrawal to the state `EXPIRED` was queued like an expiry, so the session check cancelled it for a member that was heard, and never answered its call. The response took 32 s on real processes and 31.7 s in the simulator (`WithdrawnJoinTest`).
 - Producers that seal less often than every 30 s must declare that. The stored estimate of the period is unused.

@@ -3,6 +3,8 @@ package io.sealflow.controller;
 import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.SessionStart;
@@ -37,16 +39,14 @@ class WithdrawnJoinTest {
 
   @Test
   void expiredNameStaysExpired() {
-    startImplicitSession().abort();
-    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT.plusSeconds(12));
+    expireName();
 
     assertThat(withdrawJoin(startImplicitSession())).isEqualTo(State.EXPIRED);
   }
 
   @Test
   void withdrawalIsAnsweredAtEveryPhaseOfTheSessionChecks() {
-    startImplicitSession().abort();
-    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT.plusSeconds(12));
+    expireName();
 
     for (int attempt = 0; attempt < 40; attempt++) {
       Producer session = startImplicitSession();
@@ -55,6 +55,38 @@ class WithdrawnJoinTest {
       assertThat(hasLeft.join()).isTrue();
       session.abort();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REMOVED", "EXPIRED"})
+  void newLeaderRestoresTheStateBeforeTheJoin(State previousState) {
+    if (previousState == State.EXPIRED) {
+      expireName();
+    }
+    Producer session = startImplicitSession();
+    crashLeader();
+
+    assertThat(withdrawJoin(session)).isEqualTo(previousState);
+  }
+
+  @Test
+  void newLeaderKeepsAMemberThatAnOperatorHasAdded() {
+    Producer session = startImplicitSession();
+    cluster.waitFor(cluster.admin.addProducer(SOURCE, NAME));
+    crashLeader();
+
+    assertThat(withdrawJoin(session)).isEqualTo(State.MEMBER);
+  }
+
+  @Test
+  void newLeaderKeepsANameThatALateEventHasReturned() {
+    expireName();
+    Producer session = startImplicitSession();
+    cluster.waitFor(cluster.admin.withdrawJoin(SOURCE, NAME, session.getSessionId(), true));
+    cluster.runForSeconds(1);
+    crashLeader();
+
+    assertThat(withdrawJoin(session)).isEqualTo(State.MEMBER);
   }
 
   @Test
@@ -79,6 +111,15 @@ class WithdrawnJoinTest {
 
     assertThat(withdrawJoin(first)).isEqualTo(State.MEMBER);
     assertThat(cluster.waitFor(successor.send(List.of(1L, 1L)))).isZero();
+  }
+
+  private void expireName() {
+    startImplicitSession().abort();
+    cluster.simulation.runFor(SessionStart.PROXIED_IDLE_TIMEOUT.plusSeconds(12));
+  }
+
+  private void crashLeader() {
+    cluster.simulation.getNode(cluster.consensus.getLeaderId()).crash();
   }
 
   private Producer startImplicitSession() {

@@ -1,5 +1,6 @@
 package io.sealflow.controller.seal;
 
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDeclaration whether a replacement has added the name to a group, or dropped it
  * @param withdrawnSessionId if not null, the change lapses once another session has opened the log
+ * @param stateBeforeJoin null unless the name joins only so that a gateway can run a request
  * @param onCommitted gets null for the removal of a name that has been retired meanwhile
  */
 record MembershipRequest(
@@ -19,24 +21,26 @@ record MembershipRequest(
     boolean isProxied,
     boolean isDeclaration,
     @Nullable Long withdrawnSessionId,
+    @Nullable State stateBeforeJoin,
     Consumer<@Nullable ProducerRecord> onCommitted) {
 
   static MembershipRequest createJoin(
       boolean hasSessionTimeout,
       boolean isProxied,
+      @Nullable State stateBeforeJoin,
       Consumer<@Nullable ProducerRecord> onCommitted) {
     return new MembershipRequest(
-        State.MEMBER, hasSessionTimeout, isProxied, false, null, onCommitted);
+        State.MEMBER, hasSessionTimeout, isProxied, false, null, stateBeforeJoin, onCommitted);
   }
 
   static MembershipRequest createRemoval(
       State state, Consumer<@Nullable ProducerRecord> onCommitted) {
-    return new MembershipRequest(state, true, false, false, null, onCommitted);
+    return new MembershipRequest(state, true, false, false, null, null, onCommitted);
   }
 
   static MembershipRequest createWithdrawal(
       State state, long sessionId, Consumer<@Nullable ProducerRecord> onCommitted) {
-    return new MembershipRequest(state, true, false, false, sessionId, onCommitted);
+    return new MembershipRequest(state, true, false, false, sessionId, null, onCommitted);
   }
 
   static MembershipRequest createDeclaration(
@@ -45,12 +49,32 @@ record MembershipRequest(
       Consumer<@Nullable ProducerRecord> onCommitted) {
     State state = isDeclared ? State.MEMBER : State.REMOVED;
     return new MembershipRequest(
-        state, hasSessionTimeout || !isDeclared, false, true, null, onCommitted);
+        state, hasSessionTimeout || !isDeclared, false, true, null, null, onCommitted);
   }
 
   /** A withdrawal restores an earlier state, so it neither waits for silence nor ends a token. */
   boolean changesTo(State target) {
     return state == target && withdrawnSessionId == null;
+  }
+
+  /** Returns {@code record}, whose log is {@code log}, after this change. */
+  ProducerRecord applyTo(ProducerRecord record, SealMap floor, WrittenLog log) {
+    boolean isJoin = state == State.MEMBER;
+    return new ProducerRecord(
+        record.source(),
+        record.index(),
+        record.name(),
+        state,
+        isJoin ? floor : SealMap.EMPTY,
+        isJoin ? record.endOffset() : log.baseOffset(),
+        hasSessionTimeout,
+        !isJoin || !record.isEstablished(),
+        0,
+        isProxied,
+        isDeclaration ? Boolean.valueOf(isJoin) : record.isDeclared(),
+        isJoin ? record.stallCause() : null,
+        isJoin && record.hasProxiedWriter(),
+        stateBeforeJoin != null && record.isMember() ? record.stateBeforeJoin() : stateBeforeJoin);
   }
 
   /** Returns whether nothing is left to do for {@code record}, whose log is {@code log}. */
@@ -64,6 +88,7 @@ record MembershipRequest(
     return switch (state) {
       case MEMBER ->
           record.isMember()
+              && (stateBeforeJoin != null || record.stateBeforeJoin() == null)
               && record.hasSessionTimeout() == hasSessionTimeout
               && (record.isEstablished() || record.isProxied() == isProxied);
       case EXPIRED -> !record.isMember() || !groups.canExpire(record);

@@ -61,7 +61,7 @@ final class ProducerEntry {
 
   Lease lease;
 
-  /** Null until a call to join has been answered since its state changed or this term began. */
+  /** Null until a call to join has been answered since its state changed or this term began. The record has the state only from feature level 5. */
   private @Nullable State stateAfterWithdrawal;
 
   private long lastSequence = -1;
@@ -103,7 +103,8 @@ final class ProducerEntry {
 
   /** Returns the state before an implicit join, or MEMBER if the membership has another reason. */
   State getStateAfterWithdrawal() {
-    return Objects.requireNonNullElse(stateAfterWithdrawal, State.MEMBER);
+    return Objects.requireNonNullElse(
+        stateAfterWithdrawal, Objects.requireNonNullElse(record.stateBeforeJoin(), State.MEMBER));
   }
 
   /** Adds {@code newMarks}, which with the known ones make up all marks below {@code offset}. */

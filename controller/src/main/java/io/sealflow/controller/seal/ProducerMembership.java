@@ -157,6 +157,7 @@ public final class ProducerMembership implements ProducerAdmission {
         join.producer(),
         join.hasSessionTimeout(),
         join.isProxied(),
+        join.isContinuation() ? previousState : null,
         record -> {
           ProducerEntry member = source.requireProducer(record.name());
           if (!join.isContinuation()) {
@@ -173,6 +174,7 @@ public final class ProducerMembership implements ProducerAdmission {
       String producer,
       boolean hasSessionTimeout,
       boolean isProxied,
+      @Nullable State stateBeforeJoin,
       Consumer<ProducerRecord> onMember) {
     SourceProgress sourceProgress = progress.findSource(source);
     String removal = LogAccess.describeRemoval(sourceProgress.getIndex(), metadata);
@@ -192,6 +194,7 @@ public final class ProducerMembership implements ProducerAdmission {
         MembershipRequest.createJoin(
             hasSessionTimeout,
             isProxied && !sourceProgress.getGroups().isDeclared(producer),
+            stateBeforeJoin,
             record -> onMember.accept(Objects.requireNonNull(record)));
     if (entry == null) {
       validateNewProducer(sourceProgress, producer);
@@ -343,6 +346,7 @@ public final class ProducerMembership implements ProducerAdmission {
           request.producer(),
           hasSessionTimeout,
           isProxied,
+          null,
           record -> {
             source.requireProducer(record.name()).recordExplicitJoin();
             call.reply(new Done());
@@ -358,13 +362,17 @@ public final class ProducerMembership implements ProducerAdmission {
     ProducerAdmission.authorizeProducer(call.getPrincipal(), request.source(), request.producer());
     SourceProgress source = progress.findSource(request.source());
     ProducerEntry entry = source.requireProducer(request.producer());
+    Name name = new Name(source.getIndex(), request.producer());
     if (request.isLate() && entry.getStateAfterWithdrawal() == State.EXPIRED) {
       entry.recordExplicitJoin();
+      // Behind a pending removal, this request would add the member again.
+      if (!requests.containsKey(name)) {
+        addRequest(name, MembershipRequest.createJoin(entry.record.hasSessionTimeout(), entry.record.isProxied(), null, _ -> {}));
+      }
     }
     State previousState = entry.getStateAfterWithdrawal();
     boolean hasEarlierEntries =
         metadata.getWrittenLog(entry.record.getLog()).baseOffset() > entry.record.endOffset();
-    Name name = new Name(source.getIndex(), request.producer());
     if (previousState == State.MEMBER || hasEarlierEntries) {
       call.reply(
           new Membership(entry.record.isMember() && !isRemovalPending(entry.record.getLog())));
@@ -517,11 +525,11 @@ public final class ProducerMembership implements ProducerAdmission {
       ProducerRecord previous =
           entry == null ? allocation.allocateLog(name.producer()) : entry.record;
       MembershipRequest request = pending.getValue().getFirst();
-      ProducerRecord changed = changeState(previous, request, closed);
+      WrittenLog log = metadata.getWrittenLog(previous.getLog());
+      ProducerRecord changed = request.applyTo(previous, closed, log);
       if (changed.isMember() && !previous.isMember() && source.getGroups().canExpire(changed)) {
         changed = changed.withFloor(closed.union(SealMap.ofAllKeys(floorTime)));
       }
-      WrittenLog log = metadata.getWrittenLog(changed.getLog());
       if (!changed.isMember()) {
         if (log.status() != WrittenLog.Status.CLOSED) {
           openLogs.add(log.id());
@@ -570,25 +578,6 @@ public final class ProducerMembership implements ProducerAdmission {
       // The input remains, so that a restarted import detects that its topic was recreated.
       transaction.put(inputs.withOwner(null, inputs.externalInput()));
     }
-  }
-
-  private ProducerRecord changeState(
-      ProducerRecord record, MembershipRequest request, SealMap floor) {
-    boolean isJoin = request.state() == State.MEMBER;
-    return new ProducerRecord(
-        record.source(),
-        record.index(),
-        record.name(),
-        request.state(),
-        isJoin ? floor : SealMap.EMPTY,
-        isJoin ? record.endOffset() : metadata.getWrittenLog(record.getLog()).baseOffset(),
-        request.hasSessionTimeout(),
-        !isJoin || !record.isEstablished(),
-        0,
-        request.isProxied(),
-        request.isDeclaration() ? Boolean.valueOf(isJoin) : record.isDeclared(),
-        isJoin ? record.stallCause() : null,
-        isJoin && record.hasProxiedWriter());
   }
 
   /** Returns the coordinator of written logs that this object has started. */

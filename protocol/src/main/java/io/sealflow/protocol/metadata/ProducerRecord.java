@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasProxiedWriter whether a gateway's session has last opened the log. The transaction of
  *     that opening stores it from {@link #PROXIED_WRITER_LEVEL} on, so it is exact, unlike {@code
  *     isProxied}. An earlier session rolls its log at that level, which stores it too.
+ * @param stateBeforeJoin null unless the member has joined only so that a gateway can run a request
  */
 public record ProducerRecord(
     int source,
@@ -40,7 +41,8 @@ public record ProducerRecord(
     @SinceRevision(3) boolean isProxied,
     @SinceRevision(4) @Nullable Boolean isDeclared,
     @SinceRevision(4) @Nullable StallCause stallCause,
-    @SinceRevision(ProducerRecord.PROXIED_WRITER_LEVEL) boolean hasProxiedWriter)
+    @SinceRevision(ProducerRecord.PROXIED_WRITER_LEVEL) boolean hasProxiedWriter,
+ @SinceRevision(value = 5, isOptional = true) @Nullable State stateBeforeJoin)
     implements MetadataRecord {
   /** The feature level from which {@link #hasProxiedWriter} is stored. */
   public static final int PROXIED_WRITER_LEVEL = 5;
@@ -84,7 +86,7 @@ public record ProducerRecord(
         false,
         null,
         null,
-        false);
+        false, null);
   }
 
   public ProducerRecord toEstablished() {
@@ -101,7 +103,7 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        hasProxiedWriter);
+        hasProxiedWriter, stateBeforeJoin);
   }
 
   public ProducerRecord withFloor(SealMap newFloor) {
@@ -118,7 +120,7 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        hasProxiedWriter);
+        hasProxiedWriter, stateBeforeJoin);
   }
 
   public ProducerRecord withStallCause(@Nullable StallCause cause) {
@@ -135,7 +137,7 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         cause,
-        hasProxiedWriter);
+        hasProxiedWriter, stateBeforeJoin);
   }
 
   public ProducerRecord withProxiedWriter(boolean isWriterProxied) {
@@ -152,7 +154,7 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        isWriterProxied);
+        isWriterProxied, stateBeforeJoin);
   }
 
   public boolean isEstablished() {
