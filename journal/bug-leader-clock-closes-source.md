@@ -10,3 +10,16 @@ and the returning producer's current events were refused for good.
 **Cost.** After an election, a source with an expired member closes nothing until most nodes have reported their clocks.
 
 **Test.** `ProducerSetTest.expiryClosesNoTimeByTheWrongClockOfTheLeader`.
+
+## One fast machine outvoted the others
+
+A later independent model-run test had three machines of four nodes each, one of them 20 h fast. When the workers of the other two restarted, a source with assigned times closed 20 h ahead, for good.
+
+**Cause.** Each live node had a vote, although the nodes of a machine share one clock.
+
+**Fix.** The median is taken over each host's nodes, then over each zone's hosts, and then over the zones. Zones count because containers on one machine have different host names.
+It needs reports from two hosts and two zones, if the live nodes and the controllers have as many. The earlier of two medians is then never a single fast clock.
+
+**Cost.** With two zones left, a slow machine that is alone in its zone delays what closes by the clock.
+
+**Test.** `ClusterClockTest`.

@@ -1,5 +1,10 @@
 package io.sealflow.controller.leader;
 
+import io.sealflow.protocol.env.NodeRole;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
@@ -8,14 +13,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's wall clock, limited to the vicinity of the median of all live nodes' clocks. It
  * limits every time that closes by the clock, which a single wrong one would otherwise close for
- * years.
+ * years. The nodes of a machine share its clock, so each host has one vote in its zone, and each
+ * zone one in the cluster.
  */
 public final class ClusterClock {
   /** Exceeds the usual delay of a report, by which the clock of its node appears slow. */
@@ -41,7 +46,7 @@ public final class ClusterClock {
     offsetsMillis.put(nodeId, wallClockMillis - getMonotonicMillis());
   }
 
-  /** Returns nothing until most live nodes have reported to this leader. */
+  /** Returns nothing until most live nodes, of two zones and hosts if possible, have reported. */
   public OptionalLong findTimeMillis() {
     if (medianOffsetMillis.isEmpty()
         || loop.getMonotonicNanos() - lastUpdateNanos >= UPDATE_PERIOD_NANOS) {
@@ -63,19 +68,49 @@ public final class ClusterClock {
     return findTimeMillis().orElse(SealMap.OPEN);
   }
 
-  /** Of two medians it takes the earlier, because only a fast clock does irreversible harm. */
   private void updateMedian() {
     lastUpdateNanos = loop.getMonotonicNanos();
-    List<NodeRecord> liveNodes = metadata.getNodes().stream().filter(NodeRecord::live).toList();
-    List<Long> offsets =
-        liveNodes.stream()
-            .map(node -> offsetsMillis.get(node.spec().id()))
-            .filter(Objects::nonNull)
-            .sorted()
+    List<NodeSpec> liveNodes =
+        metadata.getNodes().stream().filter(NodeRecord::live).map(NodeRecord::spec).toList();
+    List<NodeSpec> reportedNodes =
+        liveNodes.stream().filter(node -> offsetsMillis.containsKey(node.id())).toList();
+    // A second controller runs, also if it is not yet recorded as live.
+    List<NodeSpec> expectedNodes =
+        metadata.getNodes().stream()
+            .filter(node -> node.live() || (node.hasRole(NodeRole.CONTROLLER) && !node.draining()))
+            .map(NodeRecord::spec)
             .toList();
-    if (2 * offsets.size() > liveNodes.size()) {
-      medianOffsetMillis = OptionalLong.of(offsets.get((offsets.size() - 1) / 2));
+    if (2 * reportedNodes.size() > liveNodes.size()
+        && countUpToTwo(reportedNodes, NodeSpec::zone) == countUpToTwo(expectedNodes, NodeSpec::zone)
+        && countUpToTwo(reportedNodes, NodeSpec::host) == countUpToTwo(expectedNodes, NodeSpec::host)) {
+      medianOffsetMillis =
+          OptionalLong.of(
+              computeMedian(groupNodes(reportedNodes, NodeSpec::zone).map(this::computeZoneOffset)));
     }
+  }
+
+  private long computeZoneOffset(List<NodeSpec> nodes) {
+    return computeMedian(groupNodes(nodes, NodeSpec::host).map(this::computeHostOffset));
+  }
+
+  private long computeHostOffset(List<NodeSpec> nodes) {
+    return computeMedian(nodes.stream().map(node -> offsetsMillis.get(node.id())));
+  }
+
+  /** Of two medians it takes the earlier, because only a fast clock does irreversible harm. */
+  private static long computeMedian(Stream<Long> offsets) {
+    List<Long> sorted = offsets.sorted().toList();
+    return sorted.get((sorted.size() - 1) / 2);
+  }
+
+  /** The earlier median of two or more votes is never that of a single fast clock. */
+  private static long countUpToTwo(List<NodeSpec> nodes, Function<NodeSpec, String> getKey) {
+    return nodes.stream().map(getKey).distinct().limit(2).count();
+  }
+
+  private static Stream<List<NodeSpec>> groupNodes(
+      List<NodeSpec> nodes, Function<NodeSpec, String> getKey) {
+    return nodes.stream().collect(Collectors.groupingBy(getKey)).values().stream();
   }
 
   private long getMonotonicMillis() {
