@@ -3,8 +3,6 @@ package io.sealflow.controller;
 import static io.sealflow.controller.SimulatedControlPlane.SOURCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.protocol.log.SessionStart;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A gateway undoes the join of a request that has saved nothing, and no other membership. */
 class WithdrawnJoinTest {

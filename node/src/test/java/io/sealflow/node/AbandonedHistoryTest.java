@@ -46,7 +46,8 @@ class AbandonedHistoryTest {
 
   @ParameterizedTest
   @CsvSource({"INGEST, false", "INGEST, true", "WORKER, false", "WORKER, true"})
-  void aDiskWithADamagedPositionIsRefusedOnlyIfItIsFromAfterTheBackup(NodeRole role, boolean isAbandoned) {
+  void aDiskWithADamagedPositionIsRefusedOnlyIfItIsFromAfterTheBackup(
+      NodeRole role, boolean isAbandoned) {
     SimulatedNode node = findNode(role);
     Runnable restore = takeBackupAndContinue(true);
     node.loseUnsyncedData();

@@ -1,7 +1,5 @@
 package io.sealflow.controller.agent;
 
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.EventLoop;
@@ -13,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the {@link DiskIdentity} of a node. The cluster id is the name of a directory, whose

@@ -1,11 +1,8 @@
 package io.sealflow.controller.leader;
 
-import io.sealflow.protocol.env.NodeRole;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.seal.SealMap;
@@ -15,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The leader's wall clock, limited to the vicinity of the median of all live nodes' clocks. It
@@ -81,11 +81,14 @@ public final class ClusterClock {
             .map(NodeRecord::spec)
             .toList();
     if (2 * reportedNodes.size() > liveNodes.size()
-        && countUpToTwo(reportedNodes, NodeSpec::zone) == countUpToTwo(expectedNodes, NodeSpec::zone)
-        && countUpToTwo(reportedNodes, NodeSpec::host) == countUpToTwo(expectedNodes, NodeSpec::host)) {
+        && countUpToTwo(reportedNodes, NodeSpec::zone)
+            == countUpToTwo(expectedNodes, NodeSpec::zone)
+        && countUpToTwo(reportedNodes, NodeSpec::host)
+            == countUpToTwo(expectedNodes, NodeSpec::host)) {
       medianOffsetMillis =
           OptionalLong.of(
-              computeMedian(groupNodes(reportedNodes, NodeSpec::zone).map(this::computeZoneOffset)));
+              computeMedian(
+                  groupNodes(reportedNodes, NodeSpec::zone).map(this::computeZoneOffset)));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.sealflow.controller.seal;
 
-import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.log.WrittenLog;
 import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.metadata.ProducerRecord.State;
+import io.sealflow.protocol.seal.SealMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -61,7 +61,10 @@ final class ProducerEntry {
 
   Lease lease;
 
-  /** Null until a call to join has been answered since its state changed or this term began. The record has the state only from feature level 5. */
+  /**
+   * Null until a call to join has been answered since its state changed or this term began. The
+   * record has the state only from feature level 5.
+   */
   private @Nullable State stateAfterWithdrawal;
 
   private long lastSequence = -1;

@@ -367,7 +367,10 @@ public final class ProducerMembership implements ProducerAdmission {
       entry.recordExplicitJoin();
       // Behind a pending removal, this request would add the member again.
       if (!requests.containsKey(name)) {
-        addRequest(name, MembershipRequest.createJoin(entry.record.hasSessionTimeout(), entry.record.isProxied(), null, _ -> {}));
+        addRequest(
+            name,
+            MembershipRequest.createJoin(
+                entry.record.hasSessionTimeout(), entry.record.isProxied(), null, _ -> {}));
       }
     }
     State previousState = entry.getStateAfterWithdrawal();

@@ -83,7 +83,12 @@ class ClusterClockTest {
   private ClusterClock createClock() {
     ClusterMetadata metadata = new ClusterMetadata();
     metadata.installSnapshot(
-        new MetadataSnapshot(1, nodes.stream().map(node -> new MetadataSnapshot.Entry(1, node)).toList(), 0, List.of(), List.of()));
+        new MetadataSnapshot(
+            1,
+            nodes.stream().map(node -> new MetadataSnapshot.Entry(1, node)).toList(),
+            0,
+            List.of(),
+            List.of()));
     return new ClusterClock(loop, metadata);
   }
 

@@ -92,10 +92,28 @@ public final class LogMessages implements MessageCatalog {
   public record WindowProbeReply(WindowProbe probe, long syncNanos, long pauseNanos)
       implements Message {}
 
-  /** Asks a peer for the entries {@code fromOffset} to {@code toOffset - 1} of one epoch. */
+  /**
+   * Asks a peer for the entries {@code fromOffset} to {@code toOffset - 1} of one epoch.
+   *
+   * @param incarnation the start of the node that asks, or 0. A restored cluster issues epochs
+   *     again, so a reply to an earlier start may hold the entries of another history
+   */
   @MessageType(id = 102)
-  public record FetchEntries(LogId log, long epoch, long fromOffset, long toOffset)
-      implements Message {}
+  public record FetchEntries(
+      LogId log,
+      long epoch,
+      long fromOffset,
+      long toOffset,
+      @SinceRevision(value = 5, isOptional = true) long incarnation)
+      implements Message {
+    public FetchEntries(LogId log, long epoch, long fromOffset, long toOffset) {
+      this(log, epoch, fromOffset, toOffset, 0);
+    }
+
+    public FetchEntries withIncarnation(long newIncarnation) {
+      return new FetchEntries(log, epoch, fromOffset, toOffset, newIncarnation);
+    }
+  }
 
   /**
    * A prefix of the requested entries.

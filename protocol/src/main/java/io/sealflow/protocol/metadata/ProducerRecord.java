@@ -42,7 +42,7 @@ public record ProducerRecord(
     @SinceRevision(4) @Nullable Boolean isDeclared,
     @SinceRevision(4) @Nullable StallCause stallCause,
     @SinceRevision(ProducerRecord.PROXIED_WRITER_LEVEL) boolean hasProxiedWriter,
- @SinceRevision(value = 5, isOptional = true) @Nullable State stateBeforeJoin)
+    @SinceRevision(value = 5, isOptional = true) @Nullable State stateBeforeJoin)
     implements MetadataRecord {
   /** The feature level from which {@link #hasProxiedWriter} is stored. */
   public static final int PROXIED_WRITER_LEVEL = 5;
@@ -86,7 +86,8 @@ public record ProducerRecord(
         false,
         null,
         null,
-        false, null);
+        false,
+        null);
   }
 
   public ProducerRecord toEstablished() {
@@ -103,7 +104,8 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        hasProxiedWriter, stateBeforeJoin);
+        hasProxiedWriter,
+        stateBeforeJoin);
   }
 
   public ProducerRecord withFloor(SealMap newFloor) {
@@ -120,7 +122,8 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        hasProxiedWriter, stateBeforeJoin);
+        hasProxiedWriter,
+        stateBeforeJoin);
   }
 
   public ProducerRecord withStallCause(@Nullable StallCause cause) {
@@ -137,7 +140,8 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         cause,
-        hasProxiedWriter, stateBeforeJoin);
+        hasProxiedWriter,
+        stateBeforeJoin);
   }
 
   public ProducerRecord withProxiedWriter(boolean isWriterProxied) {
@@ -154,7 +158,8 @@ public record ProducerRecord(
         isProxied,
         isDeclared,
         stallCause,
-        isWriterProxied, stateBeforeJoin);
+        isWriterProxied,
+        stateBeforeJoin);
   }
 
   public boolean isEstablished() {

@@ -189,7 +189,7 @@ final class EntryComparator {
       if (!isVoting(replica, run.epoch())
           || (previousOffsets != null && previousOffsets.contains(run.fromOffset()))) {
         getPeers(replica.getRecord().getReplicaNodes(run.fromOffset()))
-            .forEach(peer -> peer.send(run));
+            .forEach(peer -> peer.send(run.withIncarnation(context.incarnation())));
       }
     }
   }
@@ -224,7 +224,8 @@ final class EntryComparator {
       long offset = replica.getCommittedOffset();
       var request = new FetchEntries(replica.log, replica.getRecord().epoch(), offset, offset + 1);
       if (request.equals(unconfirmedEntries.put(replica.log, request))) {
-        getPeers(replica.getRecord().getReplicaNodes(offset)).forEach(peer -> peer.send(request));
+        getPeers(replica.getRecord().getReplicaNodes(offset))
+            .forEach(peer -> peer.send(request.withIncarnation(context.incarnation())));
       }
     }
   }

@@ -135,7 +135,10 @@ final class GapFiller {
     List<Integer> candidates = livePeers.isEmpty() ? peers : livePeers;
     int choice = replica.log.index() + failureCounts.getOrDefault(replica.log, 0);
     fetches.put(replica.log, new Fetch(replica, request, context.loop().getMonotonicNanos()));
-    context.network().getPeer(candidates.get(choice % candidates.size())).send(request);
+    context
+        .network()
+        .getPeer(candidates.get(choice % candidates.size()))
+        .send(request.withIncarnation(context.incarnation()));
   }
 
   private boolean hasSpace(LogReplica replica, long offset) {
@@ -162,6 +165,16 @@ final class GapFiller {
   }
 
   private void handleReply(Peer peer, FetchedEntries reply) {
+    FetchEntries request = reply.request();
+    if (request.incarnation() == 0 || request.incarnation() == context.incarnation()) {
+      storeReply(
+          peer,
+          new FetchedEntries(
+              request.withIncarnation(0), reply.entries(), reply.checkpoint(), reply.status()));
+    }
+  }
+
+  private void storeReply(Peer peer, FetchedEntries reply) {
     // A reply counts even after its fetch has expired. Otherwise a peer that is slower than
     // FETCH_TIMEOUT_NANOS would fill no gap, and writers that need this replica would stall.
     LogReplica replica = replicas.get(reply.request().log());
