@@ -109,6 +109,9 @@ final class JournalFiles {
         files.iterator(),
         () -> {
           isSyncingExistingFiles = false;
+          List<JournalFile> oversized = freeFiles.stream().filter(this::isOversized).toList();
+          freeFiles.removeAll(oversized);
+          oversized.forEach(this::deleteFile);
           onDurable.run();
         });
   }
@@ -135,7 +138,11 @@ final class JournalFiles {
   }
 
   long getUsedBytes() {
-    return (long) usedFiles.size() * fileBytes;
+    long byteCount = 0;
+    for (JournalFile file : usedFiles) {
+      byteCount += Math.max(fileBytes, file.writePosition);
+    }
+    return byteCount;
   }
 
   /** Returns the space that further records can take: free files and free disk space. */
@@ -177,7 +184,7 @@ final class JournalFiles {
     file.reset(JournalFile.FREE, 0);
     file.file.sync(
         () -> {
-          if (freeFiles.size() < getMaxFreeFileCount()) {
+          if (freeFiles.size() < getMaxFreeFileCount() && !isOversized(file)) {
             freeFiles.add(file);
           } else {
             deleteFile(file);
@@ -219,6 +226,11 @@ final class JournalFiles {
     long growthBytes = Math.min(claim.growthBytes(), getUsedBytes() / 2);
     long workerBytes = claim.checkpointBytes() + growthBytes + claim.shardBytes();
     return directory.getFreeBytes() - workerBytes > 2 * reserveBytes ? MAX_FREE_FILES : 1;
+  }
+
+  /** A start with another {@code fileBytes}, or a large record, leaves such a free file. */
+  private boolean isOversized(JournalFile file) {
+    return file.allocatedBytes > fileBytes;
   }
 
   private void deleteFile(JournalFile file) {
