@@ -62,6 +62,12 @@ public interface FeedReader {
    */
   boolean probeLeadingLog();
 
+  /**
+   * Returns, by log index, the committed offsets at which the probes since the first {@link
+   * #probeLeadingLog} have found that a producer had not sealed ahead; 0 beyond the array.
+   */
+  long[] getLaggingEnds();
+
   /** Keeps {@link #isJournalFull} current until the next chunk is taken, even if chunks wait. */
   void requestProbes();
 

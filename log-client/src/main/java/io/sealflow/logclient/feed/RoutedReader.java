@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -69,6 +70,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   /** The requested probes that must still find no leading log. A new reader has no replies. */
   private int remainingLeadProbeCount = FULL_JOURNAL_PROBE_ROUNDS;
+
+  /** Null before the first {@link #probeLeadingLog}. */
+  private long @Nullable [] laggingEnds;
 
   private boolean isClosed;
 
@@ -164,7 +168,13 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   @Override
   public boolean probeLeadingLog() {
     isLeadProbeRequested = true;
+    laggingEnds = getLaggingEnds();
     return remainingLeadProbeCount > 0;
+  }
+
+  @Override
+  public long[] getLaggingEnds() {
+    return laggingEnds == null ? new long[0] : laggingEnds;
   }
 
   @Override
@@ -264,8 +274,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
 
   void onProbeReply(int nodeId, ProbeReply reply) {
     routes.recordReply(nodeId, reply);
-    if (reply.hasLeadingLog()) {
+    if (!reply.leadingLogIndexes().isEmpty()) {
       remainingLeadProbeCount = FULL_JOURNAL_PROBE_ROUNDS;
+    }
+    if (laggingEnds != null) {
+      laggingEnds = mergeLaggingEnds(laggingEnds, reply);
     }
     if (reply.isJournalFull()) {
       fullJournalRoundCount = FULL_JOURNAL_PROBE_ROUNDS * policy.roundsPerProbe();
@@ -273,6 +286,19 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
         blockedSealRoundCount = fullJournalRoundCount;
       }
     }
+  }
+
+  private static long[] mergeLaggingEnds(long[] ends, ProbeReply reply) {
+    int logCount = 1 + Arrays.stream(reply.logIndexes()).max().orElse(-1);
+    long[] merged = Arrays.copyOf(ends, Math.max(ends.length, logCount));
+    Set<Integer> leadingLogIndexes = Set.copyOf(reply.leadingLogIndexes());
+    for (int slot = 0; slot < reply.logIndexes().length; slot++) {
+      int logIndex = reply.logIndexes()[slot];
+      if (!leadingLogIndexes.contains(logIndex)) {
+        merged[logIndex] = Math.max(merged[logIndex], reply.committedOffsets()[slot]);
+      }
+    }
+    return merged;
   }
 
   /** Makes the decisions that must not wait for a round, which is long with many servers. */

@@ -158,7 +158,7 @@ public final class FeedMessages implements MessageCatalog {
    * @param acceptsStreams whether the server has the capacity for the readers of a slow one
    * @param hasSpaceForLaggingLogs whether only producers wait that have sealed ahead of others, or
    *     that the existing steps will give space
-   * @param hasLeadingLog whether the producer of a probed log has sealed ahead of others
+   * @param leadingLogIndexes the probed logs whose producers may have sealed ahead of others
    */
   @MessageType(id = 304)
   public record ProbeReply(
@@ -168,7 +168,7 @@ public final class FeedMessages implements MessageCatalog {
       boolean isJournalFull,
       boolean acceptsStreams,
       @SinceRevision(value = 5, isOptional = true) boolean hasSpaceForLaggingLogs,
-      @SinceRevision(value = 5, isOptional = true) boolean hasLeadingLog)
+      @SinceRevision(value = 5, isOptional = true) List<Integer> leadingLogIndexes)
       implements Message {}
 
   /** Asks where the logs of an output of the active pipeline version end. */

@@ -12,6 +12,7 @@ import io.sealflow.protocol.wire.Principal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -89,9 +90,11 @@ final class ProbeResponder {
     Arrays.setAll(
         committedOffsets,
         slot -> getAvailableOffset(getLog(positions, slot), positions.offsets()[slot]));
-    boolean hasLeadingLog =
-        IntStream.range(0, committedOffsets.length)
-            .anyMatch(slot -> logs.leadsWithinSource(getLog(positions, slot)));
+    List<Integer> leadingLogIndexes =
+        Arrays.stream(positions.logIndexes())
+            .filter(logIndex -> mayLead(positions.group().getLog(logIndex)))
+            .boxed()
+            .toList();
     subscriber.reader.send(
         new ProbeReply(
             subscriber.subscriptionId,
@@ -100,7 +103,13 @@ final class ProbeResponder {
             logs.isJournalFull(),
             load.acceptsStreams(),
             logs.hasSpaceForLaggingLogs(),
-            hasLeadingLog));
+            leadingLogIndexes));
+  }
+
+  /** A recovering replica knows neither the seals nor the end of its log. */
+  private boolean mayLead(LogId log) {
+    return log.group().kind() == LogGroup.Kind.SOURCE
+        && (logs.isRecovering(log) || logs.leadsWithinSource(log));
   }
 
   /** A recovering replica never reports an offset that a reader could take for the log's end. */

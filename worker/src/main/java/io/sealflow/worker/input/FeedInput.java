@@ -183,6 +183,18 @@ public final class FeedInput {
     return tracker.isSource() && reader.probeLeadingLog();
   }
 
+  /**
+   * Like {@link #pollChunk} without read-ahead, for the entries of the producers that have not
+   * sealed ahead. Their ends are as current as the last {@link #probeLeadingLog}.
+   */
+  @Nullable FeedChunk pollLaggingChunk() {
+    long[] endOffsets = reader.getLaggingEnds();
+    if (reader.getPendingRangeCount() == 0) {
+      requestRange(endOffsets);
+    }
+    return tracker.hasReached(endOffsets) ? null : pollChunkBelow(endOffsets);
+  }
+
   /** Returns the encoded size of the chunks that have been taken. */
   long getReceivedBytes() {
     return receivedBytes;

@@ -66,6 +66,9 @@ public final class UnorderedDriver implements InputDriver {
 
   private boolean isOutOfStateMemory;
 
+  /** Whether {@link #isOutOfStateMemory} applies only to the producers that have sealed ahead. */
+  private boolean readsLaggingLogs;
+
   private boolean isReadAheadPaused;
   private boolean isFeedbackOnly;
   private @Nullable OpenChunk openChunk;
@@ -346,13 +349,14 @@ public final class UnorderedDriver implements InputDriver {
     isOutOfStateMemory =
         (isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull()))
             || (exceedsDiskShare(isExhausted) && (hasStep || !isSealBlocked()));
+    readsLaggingLogs = isOutOfStateMemory && isSpilling && !hasSpilledRows.getAsBoolean();
     updateReadAhead(hasLimit, hasStep);
   }
 
   /**
    * What waits for a seal leaves half of the disk to the rows that the next steps will need. So do
-   * windows whose output needs no seal, while a producer leads: it could fill the disk with windows
-   * that only the rows of the others can close.
+   * the rows of a producer that leads, even if their output needs no seal: they could fill the disk
+   * with windows that only the rows of the others can close.
    */
   private boolean exceedsDiskShare(boolean hasLargeWindows) {
     return !diskSpace.hasSpareSpace()
@@ -362,7 +366,12 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private boolean hasLeadingLog() {
-    return inputs.stream().anyMatch(input -> input.isAwaited && input.chunks.probeLeadingLog());
+    boolean hasLeadingLog = false;
+    for (Input input : inputs) {
+      // Each input needs its own probes for its lagging ends.
+      hasLeadingLog |= input.isAwaited && input.chunks.probeLeadingLog();
+    }
+    return hasLeadingLog;
   }
 
   private boolean isSealBlocked() {
@@ -429,6 +438,9 @@ public final class UnorderedDriver implements InputDriver {
     SealStep step = steps.getNextStep();
     if (!(isSealed || isOutOfStateMemory) || (step != null && !input.isAwaited)) {
       return input.chunks.pollChunk();
+    }
+    if (step == null && readsLaggingLogs && isReadAheadPaused(input)) {
+      return input.chunks.pollLaggingChunk();
     }
     if (step == null) {
       return hasSpaceWithoutStep(input) ? input.chunks.pollChunk() : null;
