@@ -46,7 +46,6 @@ So only bytes that are really stored count, in the journal and on the workers, a
 ## Not solved
 
 State that outgrows its disk still waits, with an alarm. The limit is lower than it should be if a backlog shares the disk: the journal holds input that cannot be truncated, and an eviction must leave half of the runs' size for compactions.
-`ShortDiskTest.backlogLeavesSpaceForTheCheckpointsOfAllWorkers` shows it. With one key for each 250 bytes of disk, 3 of 12 seeds failed before the last fixes. Its keys were then reduced to one for each 400 bytes, where seed 5 of 0 to 15 still stalled,
-with the shards' files at 45% of the disk. A further reduction to 640 bytes only hid that, and was undone. The test was not wrong: this is an open fault, and the default seeds 0 to 3 do not reach it.
+`ShortDiskTest.backlogLeavesSpaceForTheCheckpointsOfAllWorkers` showed it, and its keys were reduced from one for each 250 bytes of disk to one for each 400. [A later change](short-disk-compaction.md) restored them and raised that limit.
 The lead of a whole source, or of rows that pass an earlier stage or a sequencer, is not limited if the workers have disks of their own, or hold it as the state of a join.
 Raft's files are not claimed: they only have the last eighth of the reserve to themselves.

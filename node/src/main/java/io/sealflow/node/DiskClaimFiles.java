@@ -29,7 +29,7 @@ final class DiskClaimFiles implements DiskClaims {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskClaimFiles.class);
 
   private static final String FILE_NAME = "disk-claim";
-  private static final int CLAIM_BYTES = Integer.BYTES + 7 * Long.BYTES;
+  private static final int CLAIM_BYTES = 2 * Integer.BYTES + 7 * Long.BYTES;
   private static final int FILE_BYTES = CLAIM_BYTES + Integer.BYTES;
   private static final long READ_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
   private static final long SCAN_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
@@ -63,6 +63,7 @@ final class DiskClaimFiles implements DiskClaims {
     ByteBuffer bytes =
         ByteBuffer.allocate(FILE_BYTES)
             .putInt(claim.nodeCount())
+            .putInt(claim.ingestNodeCount())
             .putLong(claim.checkpointBytes())
             .putLong(claim.maxStateFileBytes())
             .putLong(claim.growthBytes())
@@ -132,6 +133,7 @@ final class DiskClaimFiles implements DiskClaims {
     }
     bytes.flip();
     return new DiskClaim(
+        bytes.getInt(),
         bytes.getInt(),
         bytes.getLong(),
         bytes.getLong(),

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskClaimFilesTest {
   private static final SourceWaits WAITS = new SourceWaits(2, 5);
-  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 500, 300, 70, 900, 4, WAITS);
+  private static final DiskClaim WORKER_CLAIM = new DiskClaim(1, 0, 500, 300, 70, 900, 4, WAITS);
 
   @TempDir Path root;
   private long nowNanos;
@@ -33,10 +33,10 @@ class DiskClaimFilesTest {
 
     assertThat(ingest.getTotalClaim())
         .isEqualTo(linked.getTotalClaim())
-        .isEqualTo(new DiskClaim(3, 1000, 300, 140, 1800, 8, WAITS));
+        .isEqualTo(new DiskClaim(3, 1, 1000, 300, 140, 1800, 8, WAITS));
     linked.setOwnClaim(DiskClaim.JOURNAL_ONLY);
     nowNanos += Duration.ofMillis(20).toNanos();
-    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 500, 300, 70, 900, 4, WAITS));
+    assertThat(ingest.getTotalClaim()).isEqualTo(new DiskClaim(3, 2, 500, 300, 70, 900, 4, WAITS));
   }
 
   @Test

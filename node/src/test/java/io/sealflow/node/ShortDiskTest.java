@@ -36,8 +36,8 @@ class ShortDiskTest {
   private static final int BATCH_ROW_COUNT = 200;
   private static final int ROW_BYTES = 30;
 
-  /** Without the older versions in runs that await a compaction, which can double it. */
-  private static final int KEY_STATE_BYTES = 80;
+  /** A key takes 80 bytes, without its older versions in runs that await a compaction. */
+  private static final int DISK_BYTES_PER_KEY = 250;
 
   private static final long BATCH_BYTES = BATCH_ROW_COUNT * ROW_BYTES;
   private static final Duration STALL = Duration.ofSeconds(8);
@@ -83,6 +83,11 @@ class ShortDiskTest {
       sinks: [totals, holds]
       """;
 
+  private enum OtherProducer {
+    NONE,
+    LEADING
+  }
+
   private final List<Sender> senders = new ArrayList<>();
   private Simulation simulation;
   private SplittableRandom random;
@@ -94,6 +99,7 @@ class ShortDiskTest {
     final Producer producer;
     final List<CompletableFuture<?>> results = new ArrayList<>();
     Duration batchInterval = Duration.ZERO;
+    CompletableFuture<?> lastBatch;
 
     Sender(SealflowClient client, String source, int number) {
       ProducerOptions options = ProducerOptions.of(source, "" + number).withoutCreditTimeout();
@@ -120,11 +126,11 @@ class ShortDiskTest {
                       .thenCompose(_ -> interval);
                 });
       }
-      results.add(previous);
+      lastBatch = previous;
     }
 
     void finish() {
-      cluster.waitFor(results.getFirst());
+      cluster.waitFor(lastBatch);
       results.forEach(cluster::waitFor);
     }
   }
@@ -134,10 +140,42 @@ class ShortDiskTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("sealflow.seedCount", 4));
   }
 
-  /** The state is about a fifth of the disk, and may first arise from the backlog. */
+  /** The state is about a third of the disk, and may first arise from the backlog. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void backlogLeavesSpaceForTheCheckpointsOfAllWorkers(long seed) {
+    createBacklog(seed, DISK_BYTES_PER_KEY);
+
+    verifyTotals();
+  }
+
+  /** Each has one shard, whose state exceeds its memory. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 11})
+  void compactionsOfEvictedStateFitBesideABacklog(long seed) {
+    createBacklog(seed, DISK_BYTES_PER_KEY);
+
+    verifyTotals();
+  }
+
+  /**
+   * An expected failure, with state of two thirds of the disk; see
+   * journal/short-disk-compaction.md.
+   */
+  @Test
+  void knownBugStateThatFitsTheDiskWaitsBesideABacklog() {
+    createBacklog(20, DISK_BYTES_PER_KEY / 2);
+
+    waitUntilStalled();
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(senders).noneMatch(sender -> sender.lastBatch.isDone());
+    assertThat(cluster.getStorageAlarms()).isNotEmpty();
+    simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(1L << 30));
+    verifyTotals();
+  }
+
+  private void createBacklog(long seed, int diskBytesPerKey) {
     startSimulation(seed);
     long diskBytes = random.nextLong(6, 11) * RESERVE_BYTES;
     Layout layout = seed % 2 == 0 ? Layout.ONE_WORKER : Layout.SEVERAL_NODES;
@@ -148,7 +186,7 @@ class ShortDiskTest {
     openSenders(producerCount, simulation.addClient());
     int batchCount = (int) (2 * diskBytes / BATCH_BYTES / producerCount);
 
-    senders.forEach(sender -> sender.start(batchCount, 5, diskBytes / 5 / KEY_STATE_BYTES));
+    senders.forEach(sender -> sender.start(batchCount, 5, diskBytes / diskBytesPerKey));
     long pauseCount = random.nextBoolean() ? 0 : random.nextLong(diskBytes / 2 / ROW_BYTES);
     cluster.waitUntil(() -> savedCount >= pauseCount);
     cluster.getSeparateWorkers().forEach(SimulatedNode::pause);
@@ -159,8 +197,6 @@ class ShortDiskTest {
         .allSatisfy(alarm -> assertThat(alarm).contains("Its disk").doesNotContain("disk_budget"));
     cluster.getSeparateWorkers().forEach(SimulatedNode::resume);
     restartSomeNodes();
-
-    verifyTotals();
   }
 
   /** One second of the lagging producers exceeds their shares of the reserve. */
@@ -289,15 +325,39 @@ class ShortDiskTest {
     verifyTotals();
   }
 
+  @ParameterizedTest
+  @EnumSource(OtherProducer.class)
+  void outputThatNeedsNoSealContinuesBeyondHalfOfTheDisk(OtherProducer other) {
+    Producer producer = fillHalfOfTheDiskWithWindows(other);
+
+    cluster.waitFor(producer.sendBatch(createBatch(0, 1)));
+
+    assertThat(cluster.sumCounts("counts")).isEqualTo(1);
+  }
+
+  /** An expected failure; see journal/bug-unsealed-output-stops-at-half-disk.md. */
   @Test
-  void outputThatNeedsNoSealContinuesBeyondHalfOfTheDisk() {
+  void knownBugOutputOfALeadingProducerWaitsForASeal() {
+    Producer lagging = fillHalfOfTheDiskWithWindows(OtherProducer.LEADING);
+
+    cluster.waitFor(senders.getLast().producer.sendBatch(createBatch(1000, 1)));
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.sumAvailableCounts("counts")).isZero();
+    cluster.waitFor(lagging.seal(1000));
+    assertThat(cluster.sumCounts("counts")).isEqualTo(1);
+  }
+
+  /** Returns the producer of the windows, which has sealed nothing. */
+  private Producer fillHalfOfTheDiskWithWindows(OtherProducer other) {
+    int producerCount = other == OtherProducer.NONE ? 1 : 2;
     int batchCount = 850;
     startSimulation(1);
     cluster =
         new SmallDiskCluster(
             simulation, Layout.SEPARATE_DISKS, 8 * RESERVE_BYTES, RESERVE_BYTES, JOURNAL);
     cluster.deployPipeline(
-        SOURCE.formatted("second", 1)
+        SOURCE.formatted("second", producerCount)
             + """
             components:
               holds: {type: threshold, input: events, by: [key, day], when: count(*) >= 200}
@@ -305,15 +365,15 @@ class ShortDiskTest {
             sinks: [counts]
             """,
         1);
-    openSenders(1, simulation.addClient());
+    openSenders(producerCount, simulation.addClient());
     Producer producer = senders.getFirst().producer;
-
+    if (other == OtherProducer.LEADING) {
+      cluster.waitFor(senders.getLast().producer.seal(1000));
+    }
     for (int index = 0; index < batchCount; index++) {
       cluster.waitFor(producer.sendBatch(createBatch(0, 1L << 40)));
     }
-    cluster.waitFor(producer.sendBatch(createBatch(0, 1)));
-
-    assertThat(cluster.sumCounts("counts")).isEqualTo(1);
+    return producer;
   }
 
   @ParameterizedTest
@@ -336,6 +396,28 @@ class ShortDiskTest {
         .allMatch(alarm -> alarm.contains("The shards' state"));
     simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(1L << 30));
     verifyTotals();
+  }
+
+  @Test
+  void closeOfAStoredWindowWaitsForSpaceToSortItsKeys() {
+    startSimulation(1);
+    cluster =
+        new SmallDiskCluster(simulation, Layout.SEPARATE_DISKS, 1L << 30, RESERVE_BYTES, JOURNAL);
+    cluster.deployPipeline(SOURCE.formatted("second", 1) + LARGE_STATE, 1);
+    openSenders(1, simulation.addClient());
+    senders.getFirst().start(250, 5, 1L << 40);
+    senders.getFirst().finish();
+    cluster.runFor(STALL);
+    for (SimulatedNode worker : cluster.getSeparateWorkers()) {
+      worker.getDisk().setCapacityBytes(worker.getDisk().getUsedBytes() + RESERVE_BYTES * 5 / 4);
+    }
+
+    cluster.waitFor(senders.getFirst().producer.sealAll());
+    cluster.runFor(STALL);
+
+    cluster.getSeparateWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 30));
+    cluster.runFor(STALL);
+    assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
   }
 
   /** All producers send as fast as they can, but some get their batches through much faster. */
@@ -480,9 +562,7 @@ class ShortDiskTest {
 
   private void verifyTotals() {
     senders.forEach(
-        sender ->
-            sender.results.add(
-                sender.results.getFirst().thenCompose(_ -> sender.producer.sealAll())));
+        sender -> sender.results.add(sender.lastBatch.thenCompose(_ -> sender.producer.sealAll())));
     senders.forEach(Sender::finish);
     assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
   }

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Three servers with small disks, which requires throughout that no disk runs out of space. */
@@ -37,6 +38,7 @@ final class SmallDiskCluster {
       new JournalSettings(64 << 10, 16 << 10, 64L << 30, RESERVE_BYTES, Duration.ofMillis(2));
 
   private static final int SERVER_COUNT = 3;
+  private static final Duration READ_DURATION = Duration.ofSeconds(5);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(20);
 
   /** How the nodes of a server use its disks. */
@@ -123,6 +125,16 @@ final class SmallDiskCluster {
   /** Returns the sum of the field {@code n} in {@code sink}, once the pipeline has drained. */
   long sumCounts(String sink) {
     List<LogPosition> ends = waitFor(client.getAdminClient().waitUntilDrained(TIMEOUT));
+    return sumCountsUntil(sink, consumer -> consumer.hasReached(ends));
+  }
+
+  /** As {@link #sumCounts}, for what a consumer receives within {@link #READ_DURATION}. */
+  long sumAvailableCounts(String sink) {
+    long endNanos = simulation.getElapsedNanos() + READ_DURATION.toNanos();
+    return sumCountsUntil(sink, _ -> simulation.getElapsedNanos() >= endNanos);
+  }
+
+  private long sumCountsUntil(String sink, Predicate<SinkConsumer> isComplete) {
     long[] sum = {0};
     try (SinkConsumer consumer = waitFor(client.openConsumer(ConsumerOptions.of(sink)))) {
       waitUntil(
@@ -130,7 +142,7 @@ final class SmallDiskCluster {
             for (SinkBatch batch; (batch = HourlyTotalsJob.pollBatch(consumer)) != null; ) {
               sum[0] += Arrays.stream(batch.getColumn("n").values(), 0, batch.getRowCount()).sum();
             }
-            return consumer.hasReached(ends);
+            return isComplete.test(consumer);
           });
     }
     return sum[0];

@@ -56,11 +56,17 @@ final class Compaction {
 
   /** Returns false if the disk has no space. */
   boolean startFile(long expiredTime) {
-    long fileBytes = estimateFileBytes(Run::getSizeBytes);
+    long inputBytes = sumInputBytes(Run::getSizeBytes);
+    long maxFileBytes =
+        CompactionPolicy.chooseFileBytes(
+            inputBytes + output.getSizeBytes(), directory.getDisk().getFreeBytes());
+    long fileBytes = Math.min(inputBytes, maxFileBytes);
     if (!directory.hasSpaceForCompaction(fileBytes)) {
-      fileBytes = estimateFileBytes(Run::estimateLiveBytes);
+      fileBytes = Math.min(sumInputBytes(Run::estimateLiveBytes), maxFileBytes);
     }
-    if (directory.hasSpaceForCompaction(fileBytes)) {
+    if (hasPublishedInput()
+        ? directory.hasSpaceUntilCheckpoint(fileBytes)
+        : directory.hasSpaceForCompaction(fileBytes)) {
       // The merges of other stores and nodes may have been granted the same space.
       long minFreeBytes =
           directory.hasSpaceForCompaction(MAX_CONCURRENT_MERGE_COUNT * fileBytes)
@@ -68,13 +74,25 @@ final class Compaction {
               : directory.getDisk().getFreeBytes() - fileBytes;
       merge =
           new FileMerge(
-              directory, inputs, hashOffset, expiredTime, includesOldestRun, minFreeBytes);
+              directory,
+              inputs,
+              hashOffset,
+              expiredTime,
+              includesOldestRun,
+              maxFileBytes,
+              minFreeBytes);
     }
     return merge != null;
   }
 
-  private long estimateFileBytes(ToLongFunction<Run> runBytes) {
-    return Math.min(inputs.stream().mapToLong(runBytes).sum(), RunFileWriter.MAX_FILE_BYTES);
+  private boolean hasPublishedInput() {
+    return inputs.stream()
+        .flatMap(run -> run.getExtents().stream().limit(1))
+        .anyMatch(extent -> extent.file().isPublished);
+  }
+
+  private long sumInputBytes(ToLongFunction<Run> runBytes) {
+    return inputs.stream().mapToLong(runBytes).sum();
   }
 
   /** Replaces a key range of the inputs by the started file, if there is one. */

@@ -1,6 +1,7 @@
 package io.sealflow.store;
 
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** Tiered compaction: chooses adjacent runs of similar size (journal/state-store.md). */
 final class CompactionPolicy {
@@ -19,10 +20,62 @@ final class CompactionPolicy {
   /** A run is sparse if more than one part in this many of its files is in deleted key ranges. */
   private static final int SPARSE_RUN_DIVISOR = 4;
 
+  /** A merged file takes at most one part in this many of the free disk space. */
+  private static final int FREE_SPACE_DIVISOR = 16;
+
+  /** That limit does not divide the output of one merge into more files than this. */
+  private static final int MAX_SMALL_FILE_COUNT = 64;
+
+  private static final long MIN_FILE_BYTES = 32 << 10;
+
+  /** On a short disk, a merge rewrites at most this many old bytes for each new one. */
+  private static final int MIN_NEWER_BYTES_DIVISOR = 8;
+
+  /** A disk is short if it has no space for this multiple of a store's newer runs. */
+  private static final int FULL_MERGE_SPACE_FACTOR = 4;
+
   private CompactionPolicy() {}
+
+  /**
+   * Returns the size of the files that a merge of {@code inputBytes} writes. A later merge can free
+   * only whole files, so it needs less space if they are small. Powers of two let replicas with
+   * similar {@code freeBytes} write equal files.
+   */
+  static long chooseFileBytes(long inputBytes, long freeBytes) {
+    long byteCount = Math.max(freeBytes / FREE_SPACE_DIVISOR, inputBytes / MAX_SMALL_FILE_COUNT);
+    return byteCount >= RunFileWriter.MAX_FILE_BYTES
+        ? RunFileWriter.MAX_FILE_BYTES
+        : Math.max(MIN_FILE_BYTES, Long.highestOneBit(byteCount));
+  }
 
   static boolean isSparse(Run run) {
     return run.getSizeBytes() - run.estimateLiveBytes() > run.getSizeBytes() / SPARSE_RUN_DIVISOR;
+  }
+
+  /**
+   * Returns whether all {@code runs} should be merged before their tiers require it, because the
+   * versions that the newer ones may hide take much of the space that is left.
+   */
+  static boolean requiresFullMerge(List<Run> runs, LongPredicate hasSpace) {
+    long newerBytes = sumNewerBytes(runs);
+    return newerBytes > 0
+        && newerBytes >= runs.getFirst().getSizeBytes() / MIN_NEWER_BYTES_DIVISOR
+        && !hasSpace.test(FULL_MERGE_SPACE_FACTOR * newerBytes);
+  }
+
+  /**
+   * Returns the disk space that new entries must leave for a merge of {@code runs}. It releases its
+   * inputs file by file, so it needs one file of each run. Half of the newer runs' size makes the
+   * writes wait for a merge before hidden versions fill the disk.
+   */
+  static long computeReserveBytes(List<Run> runs) {
+    long storedBytes = runs.stream().mapToLong(Run::getSizeBytes).sum();
+    long byteCount = runs.stream().mapToLong(Run::getMaxFileBytes).sum() + sumNewerBytes(runs) / 2;
+    return Math.min(byteCount, storedBytes / 2);
+  }
+
+  private static long sumNewerBytes(List<Run> runs) {
+    return runs.stream().skip(1).mapToLong(Run::getSizeBytes).sum();
   }
 
   /**

@@ -24,6 +24,7 @@ final class FileMerge {
   private final int hashOffset;
   private final long expiredTime;
   private final boolean dropsTombstones;
+  private final long maxFileBytes;
   private final long minFreeBytes;
   private final long fileNumber;
   private final BackgroundTask<Result> task;
@@ -32,6 +33,7 @@ final class FileMerge {
   /**
    * Starts to merge the present contents of {@code runs}, which may change afterwards.
    *
+   * @param maxFileBytes the size of the file, if its entries are of average size
    * @param minFreeBytes the free disk space below which the file ends early, or 0
    */
   FileMerge(
@@ -40,7 +42,9 @@ final class FileMerge {
       int hashOffset,
       long expiredTime,
       boolean dropsTombstones,
+      long maxFileBytes,
       long minFreeBytes) {
+    this.maxFileBytes = maxFileBytes;
     this.minFreeBytes = minFreeBytes;
     this.directory = directory;
     this.hashOffset = hashOffset;
@@ -112,7 +116,7 @@ final class FileMerge {
     long inputBytes = inputs.stream().mapToLong(Run::getSizeBytes).sum();
     return Math.ceilDiv(
         inputs.stream().mapToLong(Run::getEntryCount).sum(),
-        Math.max(1, Math.ceilDiv(inputBytes, RunFileWriter.MAX_FILE_BYTES)));
+        Math.max(1, Math.ceilDiv(inputBytes, maxFileBytes)));
   }
 
   private static Entry createTombstone(Entry expired) {

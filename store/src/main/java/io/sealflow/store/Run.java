@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Run {
   private final List<Extent> extents = new ArrayList<>();
   private long sizeBytes;
+  private long maxFileBytes;
   private long entryCount;
 
   List<Extent> getExtents() {
@@ -26,6 +27,10 @@ final class Run {
         .sum();
   }
 
+  long getMaxFileBytes() {
+    return maxFileBytes;
+  }
+
   long getEntryCount() {
     return entryCount;
   }
@@ -35,6 +40,7 @@ final class Run {
     extents.add(extent);
     extent.file().referenceCount++;
     sizeBytes += extent.file().sizeBytes;
+    maxFileBytes = Math.max(maxFileBytes, extent.file().sizeBytes);
     entryCount += extent.file().entryCount;
   }
 
@@ -85,6 +91,7 @@ final class Run {
     List<Extent> previous = List.copyOf(extents);
     extents.clear();
     sizeBytes = 0;
+    maxFileBytes = 0;
     entryCount = 0;
     for (Extent extent : previous) {
       byte[] first = extent.from().bytes;

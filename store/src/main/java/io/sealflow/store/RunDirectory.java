@@ -3,6 +3,8 @@ package io.sealflow.store;
 import io.sealflow.protocol.engine.MemoryBudget;
 import io.sealflow.protocol.engine.StateExecutors;
 import io.sealflow.protocol.env.Disk;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,10 @@ public final class RunDirectory {
   private final LongPredicate hasDiskSpace;
   private final StateExecutors executors;
   private final Map<String, RunFile> openFiles = new TreeMap<>();
+
+  /** The sizes of the unused files that the owner has yet to delete, or has deleted recently. */
+  private final Map<String, Long> obsoleteBytesByName = new HashMap<>();
+
   private long nextFileNumber = -1;
 
   /** Null unless this is a {@link #createTemporaryView temporary view} of that directory. */
@@ -54,15 +60,31 @@ public final class RunDirectory {
    */
   public List<String> getFileNames() {
     openFiles.values().forEach(file -> file.isPublished = true);
+    forgetDeletedFiles();
     return List.copyOf(openFiles.keySet());
   }
 
-  /** Returns the disk space that new entries must leave free for compaction. */
-  public long getCompactionReserveBytes() {
-    long storedBytes = openFiles.values().stream().mapToLong(file -> file.sizeBytes).sum();
-    // A compaction releases its inputs file by file, so it needs one file for each input run.
-    return Math.min(
-        storedBytes / 2, (long) CompactionPolicy.MERGED_RUN_COUNT * RunFileWriter.MAX_FILE_BYTES);
+  /**
+   * Returns whether a merge may write {@code byteCount} that it frees only with the next
+   * checkpoint. Such merges take half of the space, because the evictions that precede that
+   * checkpoint need the rest.
+   */
+  boolean hasSpaceUntilCheckpoint(long byteCount) {
+    if (hasDiskSpace.test(byteCount + sumObsoleteBytes())) {
+      return true;
+    }
+    forgetDeletedFiles();
+    return hasDiskSpace.test(byteCount + sumObsoleteBytes());
+  }
+
+  private long sumObsoleteBytes() {
+    return obsoleteBytesByName.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private void forgetDeletedFiles() {
+    if (!obsoleteBytesByName.isEmpty()) {
+      obsoleteBytesByName.keySet().retainAll(new HashSet<>(disk.listNames()));
+    }
   }
 
   boolean hasSpaceForCompaction(long byteCount) {
@@ -131,7 +153,9 @@ public final class RunDirectory {
     if (--file.referenceCount == 0) {
       openFiles.remove(file.name);
       file.getMapping().close();
-      if (!file.isPublished) {
+      if (file.isPublished) {
+        obsoleteBytesByName.put(file.name, (long) file.sizeBytes);
+      } else {
         disk.delete(file.name);
       }
     }

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * throws {@link io.sealflow.protocol.engine.CorruptFileException}.
  */
 public final class SortedStore implements AutoCloseable {
+  /** The most that the stores of one directory keep free for their compactions. */
+  public static final long MAX_COMPACTION_RESERVE_BYTES =
+      (long) CompactionPolicy.MERGED_RUN_COUNT * RunFileWriter.MAX_FILE_BYTES;
+
   public static final long NO_EXPIRY = Long.MAX_VALUE;
 
   private static final int BUFFERED_ENTRY_OVERHEAD_BYTES = 80;
@@ -270,7 +274,11 @@ public final class SortedStore implements AutoCloseable {
     hasWrittenDuringMerge = false;
     int firstIdleIndex =
         compactions.isEmpty() ? 0 : runs.indexOf(compactions.getLast().getOutput()) + 1;
-    int firstInput = tryStartPurge() ? 0 : CompactionPolicy.findFirstInput(runs, firstIdleIndex);
+    boolean mergesAllRuns =
+        tryStartPurge()
+            || (compactions.isEmpty()
+                && CompactionPolicy.requiresFullMerge(runs, directory::hasSpaceForCompaction));
+    int firstInput = mergesAllRuns ? 0 : CompactionPolicy.findFirstInput(runs, firstIdleIndex);
     if (firstInput < runs.size()) {
       List<Run> inputs = List.copyOf(runs.subList(firstInput, runs.size()));
       compactions.add(new Compaction(directory, inputs, hashOffset, firstInput == 0));
@@ -281,11 +289,26 @@ public final class SortedStore implements AutoCloseable {
   }
 
   /**
+   * Starts a merge that is not due, but may free space: of a sparse run, or else of all runs.
+   * Returns whether it has done so.
+   */
+  public boolean reclaimSpace() {
+    if (rewriteSparseRun()) {
+      return true;
+    }
+    if (runs.size() < 2 || !compactions.isEmpty()) {
+      return false;
+    }
+    isPurgeMergeDue = true;
+    return compactSlice();
+  }
+
+  /**
    * Starts to rewrite one run without its deleted key ranges, which needs less disk space than a
    * merge. {@link #compactSlice} continues it. Returns false if a file is being merged, or no run
    * is sparse and fits the disk.
    */
-  public boolean rewriteSparseRun() {
+  boolean rewriteSparseRun() {
     if (compactions.stream().anyMatch(Compaction::hasStartedFile)) {
       return false;
     }
@@ -321,7 +344,8 @@ public final class SortedStore implements AutoCloseable {
     return runs.size() > CompactionPolicy.URGENT_RUN_COUNT && compactSlice();
   }
 
-  private boolean isMerging() {
+  /** Returns whether a file is being merged on another thread. */
+  public boolean isMerging() {
     return !compactions.isEmpty() && compactions.getLast().isMerging();
   }
 
@@ -430,6 +454,11 @@ public final class SortedStore implements AutoCloseable {
 
   private Stream<RunFile> streamFiles() {
     return runs.stream().flatMap(run -> run.getExtents().stream()).map(Extent::file);
+  }
+
+  /** Returns the disk space that new entries must leave free for compaction. */
+  public long getCompactionReserveBytes() {
+    return CompactionPolicy.computeReserveBytes(runs);
   }
 
   public long getDiskBytes() {

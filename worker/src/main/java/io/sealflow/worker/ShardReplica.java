@@ -79,7 +79,6 @@ final class ShardReplica
   private long emittedRowCount;
   private final Map<Integer, Long> emittedRowCounts = new HashMap<>();
   private boolean isStopped;
-  private boolean isOutOfSpillSpace;
   private boolean awaitsCheckpoint;
 
   /**
@@ -116,7 +115,7 @@ final class ShardReplica
             context,
             pipeline,
             resources.createEngineContext(context, this::emitRows, directory, callbackPolicy));
-    spillSpace = new SpillSpaceCheck(memoryBudget, directory, engine);
+    spillSpace = new SpillSpaceCheck(memoryBudget, diskSpace, directory, engine);
     steps = new StepRunner(context, engine, start.step(), this::emitMarkers);
     driver =
         resources.createDriver(context, engine, steps, start, directory, this::getEmittedRowCount);
@@ -220,8 +219,7 @@ final class ShardReplica
   void onTick() {
     comparison.onTick();
     cycleCredits.onTick();
-    // A suspended replica, or one without credit, runs no quantum that would clear the flag.
-    isOutOfSpillSpace = isOutOfSpillSpace && spillSpace.lacksSpillSpace(steps.isRunning());
+    spillSpace.onTick(isInStepOrChunk());
   }
 
   @Override
@@ -280,10 +278,13 @@ final class ShardReplica
     return processInput(target);
   }
 
+  private boolean isInStepOrChunk() {
+    return steps.isRunning() || !driver.isAtBoundary();
+  }
+
   private boolean processInput(@Nullable Frontier limit) {
-    isOutOfSpillSpace = spillSpace.lacksSpillSpace(steps.isRunning());
-    if (isOutOfSpillSpace) {
-      return !steps.isRunning() && driver.beginReadyStep(limit);
+    if (spillSpace.updateOutOfSpace(isInStepOrChunk())) {
+      return isInStepOrChunk() ? engine.evictIntoReserve() : driver.beginReadyStep(limit);
     }
     if (engine.awaitsDisk()) {
       return false;
@@ -329,9 +330,9 @@ final class ShardReplica
     return false;
   }
 
-  /** Returns whether the last quantum could take no rows, for lack of memory and disk space. */
+  /** Returns whether the replica can take no rows, for lack of memory and disk space. */
   boolean isOutOfSpillSpace() {
-    return isOutOfSpillSpace || driver.awaitsDiskSpace();
+    return spillSpace.isStalled() || driver.awaitsDiskSpace();
   }
 
   boolean awaitsRestoreSpace() {
@@ -358,7 +359,7 @@ final class ShardReplica
   void endOutputUnit() {
     if (holdsOutput
         && (isAtBoundary()
-            || isOutOfSpillSpace
+            || spillSpace.isOutOfSpace()
             || matchesAnyOutput(output -> !hasReserve(output)))) {
       outputs.forEach(output -> output.endUnit(this::getStartedFrontier));
     }

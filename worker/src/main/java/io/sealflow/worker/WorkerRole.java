@@ -101,7 +101,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
     WorkerDiskSpace diskSpace =
-        new WorkerDiskSpace(shardsDirectory, settings.diskReserveBytes(), this::sumReplicaClaims);
+        new WorkerDiskSpace(
+            shardsDirectory,
+            node.node().roles().contains(NodeRole.INGEST),
+            settings.diskReserveBytes(),
+            this::sumReplicaClaims);
     WorkerMemory memory = WorkerMemory.create(settings, diskSpace::getSpillSpaceBytes);
     resources =
         new WorkerResources(

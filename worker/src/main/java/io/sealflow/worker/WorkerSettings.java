@@ -31,6 +31,12 @@ public record WorkerSettings(
     int processWorkerCount) {
   private static final int MAX_FEED_WINDOW_BYTES = 16 << 20;
 
+  /**
+   * One chunk can fill the window, and no checkpoint can free disk space before all of its state
+   * has been stored.
+   */
+  private static final int RESERVE_BYTES_PER_WINDOW_BYTE = 8;
+
   public static final WorkerSettings DEFAULT =
       new WorkerSettings(
           Runtime.getRuntime().maxMemory() / 4,
@@ -43,7 +49,11 @@ public record WorkerSettings(
   int getFeedWindowBytes(ShardContext shard) {
     IdRange feeds = shard.getVersion().feeds();
     long stageBytes = memoryBudgetBytes / 2 / (feeds.end() - feeds.start());
-    return (int) Math.min(MAX_FEED_WINDOW_BYTES, stageBytes / shard.countLocalShards());
+    long maxBytes =
+        diskReserveBytes == 0
+            ? MAX_FEED_WINDOW_BYTES
+            : Math.min(MAX_FEED_WINDOW_BYTES, diskReserveBytes / RESERVE_BYTES_PER_WINDOW_BYTE);
+    return (int) Math.min(maxBytes, stageBytes / shard.countLocalShards());
   }
 
   /** Returns an equal share of the budget for each written output of all shards of the version. */

@@ -141,7 +141,7 @@ class CheckpointerTest {
                 feeds,
                 new FakeWrittenLogs(simulation, metadata).createFactory(node),
                 null),
-            new WorkerDiskSpace(node.disk(), 0, () -> DiskClaim.NONE),
+            new WorkerDiskSpace(node.disk(), false, 0, () -> DiskClaim.NONE),
             replica,
             "fingerprint",
             Duration.ofSeconds(5));

@@ -435,6 +435,16 @@ public final class ShardEngine implements StageEngine {
   }
 
   @Override
+  public boolean isSortingOnDisk() {
+    return cache.isSortingOnDisk();
+  }
+
+  @Override
+  public boolean evictIntoReserve() {
+    return cache.evictIntoReserve();
+  }
+
+  @Override
   public void setHandoverPending(boolean isPending) {
     cache.setHandoverPending(isPending);
   }

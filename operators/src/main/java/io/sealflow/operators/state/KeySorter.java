@@ -21,6 +21,7 @@ final class KeySorter {
   KeySorter(StoredPartitions stored) {
     this.stored = stored;
     sortedKeys = stored.cache.openTemporaryStore(0);
+    stored.cache.collectingSorterCount++;
   }
 
   /** Adds the key at {@code row}, whose partition takes {@code partitionBytes} of heap. */
@@ -41,6 +42,7 @@ final class KeySorter {
   boolean visitNextKeys(Consumer<Batch> visitor) {
     if (cursor == null) {
       flushBatch();
+      stored.cache.collectingSorterCount--;
       cursor = sortedKeys.scanPrefix(new byte[0]);
     }
     EntryChunk chunk =

@@ -77,6 +77,9 @@ public final class StateCache implements AutoCloseable {
   private final List<StoredPartitions> tables = new ArrayList<>();
   private final List<SortedStore> stores = new ArrayList<>();
 
+  /** The instances of {@link KeySorter} that may still write keys. */
+  int collectingSorterCount;
+
   private long sliceStartBytes;
 
   /** Whether the disk had no space for the last eviction. */
@@ -193,8 +196,23 @@ public final class StateCache implements AutoCloseable {
 
   private boolean evictExcess(List<StoredPartitions> candidates) {
     updateReservation();
+    return evictBytes(candidates, chooseEvictedBytes());
+  }
+
+  /** See {@link io.sealflow.protocol.engine.StageEngine#evictIntoReserve}. */
+  public boolean evictIntoReserve() {
+    if (maintainState()) {
+      return true;
+    }
+    long byteCount = 2 * getBatchBytes();
+    return isEvictionRefused
+        && !matchesAnyStore(SortedStore::isMerging)
+        && budget.hasSpillSpace(byteCount)
+        && evictBytes(tables, byteCount);
+  }
+
+  private boolean evictBytes(List<StoredPartitions> candidates, long evictedBytes) {
     long startBytes = reservation.getBytes();
-    long evictedBytes = chooseEvictedBytes();
     if (evictedBytes == 0) {
       return false;
     }
@@ -262,7 +280,7 @@ public final class StateCache implements AutoCloseable {
     boolean hasSpace =
         excessBytes == 0
             ? hasDiskSpace(byteCount)
-            : budget.requestSpillSpace(directory, byteCount + files.getCompactionReserveBytes());
+            : budget.requestSpillSpace(directory, byteCount + sumCompactionReserveBytes());
     isEvictionRefused = !hasSpace;
     return hasSpace ? byteCount : 0;
   }
@@ -275,6 +293,11 @@ public final class StateCache implements AutoCloseable {
   /** Starts to load the keys of {@link PartitionTable#requestKeys} into the page cache. */
   public void startPrefetch() {
     tables.forEach(StoredPartitions::startPrefetch);
+  }
+
+  /** See {@link io.sealflow.protocol.engine.StageEngine#isSortingOnDisk}. */
+  public boolean isSortingOnDisk() {
+    return collectingSorterCount > 0;
   }
 
   public boolean isPrefetching() {
@@ -297,13 +320,13 @@ public final class StateCache implements AutoCloseable {
 
   /**
    * Calls {@link SortedStore#compactSlice}, first for the stores with the most runs. After a
-   * refused eviction, it also frees the space of closed windows. Returns whether one has had work.
+   * refused eviction, it also reclaims space. Returns whether one has had work.
    */
   private boolean compactSlice() {
     return stores.stream()
         .filter(store -> store.getRunCount() > 0)
         .sorted(Comparator.comparingInt(store -> -store.getRunCount()))
-        .anyMatch(store -> store.compactSlice() || (isEvictionRefused && store.rewriteSparseRun()));
+        .anyMatch(store -> store.compactSlice() || (isEvictionRefused && store.reclaimSpace()));
   }
 
   /**
@@ -404,7 +427,15 @@ public final class StateCache implements AutoCloseable {
   }
 
   boolean hasDiskSpace(long byteCount) {
-    return budget.hasSpillSpace(byteCount + files.getCompactionReserveBytes());
+    return budget.hasSpillSpace(byteCount + sumCompactionReserveBytes());
+  }
+
+  private long sumCompactionReserveBytes() {
+    long byteCount = 0;
+    for (SortedStore store : stores) {
+      byteCount += store.getCompactionReserveBytes();
+    }
+    return Math.min(byteCount, SortedStore.MAX_COMPACTION_RESERVE_BYTES);
   }
 
   /** Returns an empty store, which ends with {@link #closeStore} or with this cache. */

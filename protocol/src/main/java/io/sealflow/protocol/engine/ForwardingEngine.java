@@ -98,6 +98,16 @@ public abstract class ForwardingEngine implements StageEngine {
   }
 
   @Override
+  public boolean isSortingOnDisk() {
+    return engine.isSortingOnDisk();
+  }
+
+  @Override
+  public boolean evictIntoReserve() {
+    return engine.evictIntoReserve();
+  }
+
+  @Override
   public void setHandoverPending(boolean isPending) {
     engine.setHandoverPending(isPending);
   }

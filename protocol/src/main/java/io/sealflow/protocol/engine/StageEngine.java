@@ -152,6 +152,23 @@ public interface StageEngine extends AutoCloseable {
   }
 
   /**
+   * Returns whether the running step writes the keys of a stored window to scratch files. It does
+   * not test the free space for those, so the caller must.
+   */
+  default boolean isSortingOnDisk() {
+    return false;
+  }
+
+  /**
+   * Evicts a little state into the disk space that is kept for compactions, unless one of these can
+   * proceed. That is for an engine that cannot finish its chunk or step otherwise: their inputs are
+   * freed only by a checkpoint, which follows it. Returns whether it has had work.
+   */
+  default boolean evictIntoReserve() {
+    return false;
+  }
+
+  /**
    * While {@code isPending}, {@link #maintainState} writes the changed state to spill files, and
    * replaces those only if it must. A successor can then copy them ahead of a small last snapshot.
    */

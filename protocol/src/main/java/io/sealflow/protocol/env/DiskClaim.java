@@ -5,6 +5,7 @@ package io.sealflow.protocol.env;
  * input be truncated, so other writers leave that space.
  *
  * @param nodeCount the nodes with a journal, each of which may use the same free bytes at once
+ * @param ingestNodeCount those of them that store events
  * @param checkpointBytes for a checkpoint of all that the shard replicas have in memory
  * @param maxStateFileBytes the largest state file of an existing checkpoint
  * @param growthBytes for the state that a backlog may add: what fits the workers' memory, and half
@@ -15,6 +16,7 @@ package io.sealflow.protocol.env;
  */
 public record DiskClaim(
     int nodeCount,
+    int ingestNodeCount,
     long checkpointBytes,
     long maxStateFileBytes,
     long growthBytes,
@@ -23,8 +25,8 @@ public record DiskClaim(
     SourceWaits waits) {
   public static final DiskClaim NONE = new DiskClaim(0, 0, 0, 0, 0, 0);
 
-  /** The claim of a node that runs no shard replica. */
-  public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 0, 0, 0, 0, 0);
+  /** The claim of an ingest node that runs no shard replica. */
+  public static final DiskClaim JOURNAL_ONLY = new DiskClaim(1, 1, 0, 0, 0, 0, 0, SourceWaits.NONE);
 
   public DiskClaim(
       int nodeCount,
@@ -35,6 +37,7 @@ public record DiskClaim(
       long waitingRowBytes) {
     this(
         nodeCount,
+        0,
         checkpointBytes,
         maxStateFileBytes,
         growthBytes,
@@ -45,12 +48,13 @@ public record DiskClaim(
 
   /** Returns a claim of no space. */
   public static DiskClaim ofWaits(SourceWaits waits) {
-    return new DiskClaim(0, 0, 0, 0, 0, 0, waits);
+    return new DiskClaim(0, 0, 0, 0, 0, 0, 0, waits);
   }
 
   public DiskClaim addClaim(DiskClaim other) {
     return new DiskClaim(
         nodeCount + other.nodeCount,
+        ingestNodeCount + other.ingestNodeCount,
         checkpointBytes + other.checkpointBytes,
         Math.max(maxStateFileBytes, other.maxStateFileBytes),
         growthBytes + other.growthBytes,

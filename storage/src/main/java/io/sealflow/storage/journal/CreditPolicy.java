@@ -81,11 +81,13 @@ final class CreditPolicy {
       }
     }
     // The state that a backlog will cause must fit before any of the backlog can be truncated.
+    // The other ingest nodes of the disk are assumed to have as large a backlog.
+    long backlogBytes = sourceEntryBytes * Math.max(1, claim.ingestNodeCount());
     unusedDiskBytes =
         availableBytes
             - reserveBytes
             - claim.checkpointBytes()
-            - Math.min(claim.growthBytes(), sourceEntryBytes / 2);
+            - Math.min(claim.growthBytes(), backlogBytes / 2);
     long headroomBytes = Math.min(unusedBudgetBytes, unusedDiskBytes);
     sourceShareBytes = reserveBytes / 8 / Math.max(1, sourceLogCount);
     // A backlog drains at one share for each truncation, so busy outputs use what others leave.

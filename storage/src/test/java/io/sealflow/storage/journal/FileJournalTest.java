@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.protocol.env.Disk;
 import io.sealflow.protocol.env.DiskClaim;
+import io.sealflow.protocol.env.DiskClaims;
 import io.sealflow.protocol.env.DiskFile;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
@@ -184,6 +185,53 @@ class FileJournalTest {
     }
     // The 300 entries between two truncations fill 12 files, and all entries 112.
     assertThat(fileNames).hasSizeLessThan(20);
+  }
+
+  @Test
+  void leavesSpaceForTheStateOfAllIngestNodesBacklogs() {
+    long diskBytes = 200L * FILE_BYTES;
+    node.getDisk().setCapacityBytes(diskBytes);
+    DiskClaim workers = new DiskClaim(1, 0, 0, diskBytes, 0, 0);
+    node.getContext().disk().getClaims().setOwnClaim(workers.addClaim(DiskClaim.JOURNAL_ONLY));
+    LogId sourceLog = new LogGroup(LogGroup.Kind.SOURCE, 0).getLog(0);
+    for (long offset = 0; offset * 1000 < diskBytes / 2; offset++) {
+      journal.append(sourceLog, offset, offset, createEntry(offset, 1000));
+      simulation.runFor(Duration.ofMillis(5));
+    }
+    assertThat(journal.hasCredit()).isTrue();
+
+    DiskClaims claims = node.getContext().disk().getClaims();
+    claims.setOwnClaim(claims.getTotalClaim().addClaim(DiskClaim.JOURNAL_ONLY));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(journal.hasCredit()).isFalse();
+  }
+
+  /** A small disk gets smaller files than release 0.4.0 wrote. */
+  @Test
+  void reusesNoLargerFileOfAnEarlierStart() {
+    JournalSettings[] settings = {
+      new JournalSettings(4 * FILE_BYTES, 4 << 10, 64L << 30, 256 << 10, Duration.ofMillis(2))
+    };
+    simulation = new Simulation(1);
+    node =
+        simulation.addNode(
+            0,
+            NodeRole.INGEST,
+            context -> journal = FileJournal.open(context.loop(), context.disk(), settings[0]));
+    for (long offset = 0; offset < 4000; offset++) {
+      if (offset == 2000) {
+        syncJournal();
+        settings[0] = JournalSettings.SMALL;
+        node.restart();
+      }
+      journal.append(LOG, offset, offset, createEntry(offset, 1000));
+      journal.dropPrefix(LOG, offset - offset % 800);
+      simulation.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(node.getDisk().getFileSizes().values()).allMatch(size -> size <= FILE_BYTES);
+    assertThat(readValue(LOG, 3200)).isEqualTo(3200);
   }
 
   @Test

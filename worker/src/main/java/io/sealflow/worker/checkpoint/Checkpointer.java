@@ -3,6 +3,7 @@ package io.sealflow.worker.checkpoint;
 import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.SnapshotWriter;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.engine.StateStatistics;
 import io.sealflow.worker.checkpoint.Manifest.StoredFile;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputPosition;
@@ -99,6 +100,10 @@ public final class Checkpointer {
   private long pendingHeapBytes;
   private long pendingFileBytes;
 
+  // The size of the state's files in the checkpoint in progress, and in the installed one.
+  private long pendingStoredBytes;
+  private long checkpointedStoredBytes;
+
   private long snapshotNanos;
   private long pauseNanos;
   private @Nullable Candidate durableCandidate;
@@ -146,6 +151,7 @@ public final class Checkpointer {
             : new CheckpointSpace(
                 manifest.getStateFile().sizeBytes(), target.getEngine().getDirtyBytes());
     isInheritedStateDue = manifest == null && context.inheritsState();
+    checkpointedStoredBytes = sumStoredBytes();
     checkpointedFrontier = target.getFrontier();
     checkpointedOutputs = target.getOutputPositions();
   }
@@ -300,11 +306,22 @@ public final class Checkpointer {
   private boolean requiresPause() {
     return !isSuspended
         && space.requiresPause(
-            target.getEngine().getDirtyBytes(),
+            target.getEngine().getDirtyBytes() + getEvictedBytes(),
             diskSpace.getMaxGrowthBytes(),
             snapshot != null && !hasReportedFullDisk,
             context.node().loop().getMonotonicNanos())
         && (!pendingNames.isEmpty() || hasChanged());
+  }
+
+  /** Returns by how much the state's files have outgrown the checkpoint, if the disk is short. */
+  private long getEvictedBytes() {
+    return diskSpace.hasSpareSpace() ? 0 : Math.max(0, sumStoredBytes() - checkpointedStoredBytes);
+  }
+
+  private long sumStoredBytes() {
+    return target.getEngine().getStateStatistics().values().stream()
+        .mapToLong(StateStatistics::diskBytes)
+        .sum();
   }
 
   /** Returns whether {@link #continueSnapshot} has work. */
@@ -376,6 +393,7 @@ public final class Checkpointer {
             pendingNames = List.of();
             installedNumber = startedCount;
             space.recordCheckpoint(pendingFileBytes, pendingHeapBytes);
+            checkpointedStoredBytes = pendingStoredBytes;
             hasObsoleteFiles = false;
             ticksSinceCleanup = CLEANUP_TICKS;
             context.listener().onReady();
@@ -406,6 +424,7 @@ public final class Checkpointer {
     if (isComplete) {
       target.getCheckpointPermit().release();
       snapshot = null;
+      pendingStoredBytes = sumStoredBytes();
       schedule.recordCheckpoint(snapshotNanos, pendingFileBytes, target.getReceivedBytes());
       finishSnapshot(current);
     }

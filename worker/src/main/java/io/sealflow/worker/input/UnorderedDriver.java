@@ -66,8 +66,8 @@ public final class UnorderedDriver implements InputDriver {
 
   private boolean isOutOfStateMemory;
 
-  /** Whether {@link #isOutOfStateMemory} applies only to the producers that have sealed ahead. */
-  private boolean readsLaggingLogs;
+  /** Whether the output needs no seal, and the windows that exceed the memory have disk space. */
+  private boolean canSpillWindows;
 
   private boolean isReadAheadPaused;
   private boolean isFeedbackOnly;
@@ -349,7 +349,7 @@ public final class UnorderedDriver implements InputDriver {
     isOutOfStateMemory =
         (isExhausted && !isSpilling && (hasStep || !isJournalFull || isHeapFull()))
             || (exceedsDiskShare(isExhausted) && (hasStep || !isSealBlocked()));
-    readsLaggingLogs = isOutOfStateMemory && isSpilling && !hasSpilledRows.getAsBoolean();
+    canSpillWindows = isSpilling;
     updateReadAhead(hasLimit, hasStep);
   }
 
@@ -439,11 +439,8 @@ public final class UnorderedDriver implements InputDriver {
     if (!(isSealed || isOutOfStateMemory) || (step != null && !input.isAwaited)) {
       return input.chunks.pollChunk();
     }
-    if (step == null && readsLaggingLogs && isReadAheadPaused(input)) {
-      return input.chunks.pollLaggingChunk();
-    }
     if (step == null) {
-      return hasSpaceWithoutStep(input) ? input.chunks.pollChunk() : null;
+      return pollChunkWithoutStep(input);
     }
     if (input.getTracker().isSource()) {
       return pollChunkBelow(input, input.getTracker().getStepOffsets(step));
@@ -451,6 +448,14 @@ public final class UnorderedDriver implements InputDriver {
     return input.getTracker().coversStep(step, context.metadata())
         ? null
         : input.chunks.pollChunk();
+  }
+
+  /** Windows that can spill hold back only the producers that have sealed ahead. */
+  private @Nullable FeedChunk pollChunkWithoutStep(Input input) {
+    if (canSpillWindows && isReadAheadPaused(input) && !hasSpilledRows.getAsBoolean()) {
+      return input.chunks.pollLaggingChunk();
+    }
+    return hasSpaceWithoutStep(input) ? input.chunks.pollChunk() : null;
   }
 
   /** An input that no step awaits opens no window. */

@@ -23,6 +23,7 @@ public final class WorkerDiskSpace {
   private static final int MEASURED_RESERVE_COUNT = 16;
 
   private final Disk shardsDirectory;
+  private final int ingestNodeCount;
   private final long reserveBytes;
   private final Supplier<DiskClaim> replicaClaims;
   private long updatedMemoryBytes;
@@ -39,7 +40,11 @@ public final class WorkerDiskSpace {
    * @param replicaClaims returns the sum of the replicas' claims
    */
   public WorkerDiskSpace(
-      Disk shardsDirectory, long reserveBytes, Supplier<DiskClaim> replicaClaims) {
+      Disk shardsDirectory,
+      boolean isIngestNode,
+      long reserveBytes,
+      Supplier<DiskClaim> replicaClaims) {
+    ingestNodeCount = isIngestNode ? 1 : 0;
     this.shardsDirectory = shardsDirectory;
     this.reserveBytes = reserveBytes;
     this.replicaClaims = replicaClaims;
@@ -61,6 +66,7 @@ public final class WorkerDiskSpace {
         .setOwnClaim(
             new DiskClaim(
                 1,
+                ingestNodeCount,
                 roundDown(replicas.checkpointBytes() + rowBytes),
                 replicas.maxStateFileBytes(),
                 roundDown(Math.max(0, statePool.getFreeBytes()) + shardBytes / 2),
@@ -98,6 +104,14 @@ public final class WorkerDiskSpace {
     return shardsDirectory.getFreeBytes()
         - reserveBytes
         - shardsDirectory.getClaims().getTotalClaim().maxStateFileBytes();
+  }
+
+  /**
+   * Returns whether a step may sort the keys of a window on the disk. The step frees these files
+   * and the window, so it leaves only a third of {@code reserveBytes}.
+   */
+  public boolean hasSortSpace() {
+    return shardsDirectory.getFreeBytes() > reserveBytes / 3;
   }
 
   /** Returns how much may be written that frees neither memory nor disk space. */
