@@ -10,4 +10,7 @@ From the rules V5, the loader wraps such a cast in a `CASE` that overflows at th
 replacement: a resharding was refused, and a switch with another cause held the source. Ignoring the `CASE` in comparisons was rejected, because it also adds a failing operation and hides a copied key.
 Now the sources and components that 0.4.0 has deployed keep their unchecked casts, which emit exact values. `DeployedPrecisions` passes that on by name, as it does for timestamps.
 
+**The overflow was a number.** A third independent test found that `CAST(-1234.56 AS decimal(5, 2)) < 0` was false, and its half 5e29. The `CASE` signalled the overflow by a cast of 1e30.
+That fails when it is emitted, but an operand keeps 128 bits. Every row of the test had the cast outermost. The `CASE` now casts infinity, which has no wide value. No other rewrite of the loader signals an error by a constant.
+
 **Tests.** Rows of `ExpressionTest.evaluatesEachRow`, and `CorrectedExpressionTest`.

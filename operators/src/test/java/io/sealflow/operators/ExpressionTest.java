@@ -114,6 +114,11 @@ class ExpressionTest {
           regexp_extract(name, '^((a?){100}){100}(.)', 3) ; ñ, 1, null
           CAST(key * 499.995 AS decimal(5, 2)) ; 999.99, 0.00, null
           CAST(key * -499.998 AS decimal(5, 2)) ; OVERFLOW, 0.00, null
+          CAST(key * -499.998 AS decimal(5, 2)) < 0 ; OVERFLOW, false, null
+          CAST(key * -499.998 AS decimal(5, 2)) * 0 ; OVERFLOW, 0.00, null
+          CAST(key * -499.998 AS decimal(5, 2)) / 2 ; OVERFLOW, 0.0, null
+          least(CAST(key * -499.998 AS decimal(5, 2)), 100) ; OVERFLOW, 0.00, null
+          CAST(key * 50 AS decimal(2, 0)) IS NULL ; OVERFLOW, false, true
           CAST('100' AS decimal(2, 0)) ; OVERFLOW, OVERFLOW, OVERFLOW
           regexp_extract(name, '(x)?(.)$', 2) ; 😀, 2, null
           regexp_replace('a1b22', '([0-9])+', '<\\1$\\$2\\\\>') ; a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>, a<1$$2\\>b<2$$2\\>

@@ -57,7 +57,9 @@ final class DecimalRules {
             Expression.ComparisonOperator.GREATER_OR_EQUAL,
             new Expression.Call(ScalarFunction.ABS, List.of(value), type),
             new Literal(type, Decimals.getPowerOfTen(precision)));
-    Expression overflow = new Expression.Cast(new Literal(FieldType.FLOAT64, 1e30), type);
+    // An enclosing expression would use any finite value that fits 128 bits.
+    Expression overflow =
+        new Expression.Cast(new Literal(FieldType.FLOAT64, Double.POSITIVE_INFINITY), type);
     return new Expression.Case(List.of(new Expression.Branch(isTooLarge, overflow)), value);
   }
 
