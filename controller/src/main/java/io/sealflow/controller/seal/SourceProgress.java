@@ -13,6 +13,7 @@ import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,14 @@ final class SourceProgress {
   private final List<ProducerEntry> producers = new ArrayList<>();
   private final Map<String, ProducerEntry> producersByName = new HashMap<>();
   private final IntersectionTree memberMarks = new IntersectionTree();
+
+  /** The log indexes of the expired producers that have not sealed everything. */
+  private final BitSet returnableIndexes = new BitSet();
+
   private final RetiredNames retiredNames = new RetiredNames();
   private @Nullable List<ProducerEntry> cachedMembers;
   private ProducerGroups groups;
   private int memberCount;
-  private int expiredCount;
 
   /**
    * Creates the progress of a source without producers.
@@ -101,13 +105,9 @@ final class SourceProgress {
     return cachedMembers;
   }
 
-  /** Returns the expired producer with the lowest log index. */
+  /** Returns the expired producer with the lowest log index that may return with events. */
   Optional<ProducerRecord> findFirstExpired() {
-    return producers.stream()
-        .map(producer -> producer.record)
-        .filter(record -> record.state() == ProducerRecord.State.EXPIRED)
-        .limit(expiredCount)
-        .findFirst();
+    return returnableIndexes.stream().mapToObj(index -> producers.get(index).record).findFirst();
   }
 
   RetiredNames getRetiredNames() {
@@ -153,7 +153,7 @@ final class SourceProgress {
     if (memberCount == 0) {
       return source.isSelfSealing();
     }
-    return expiredCount > 0
+    return !returnableIndexes.isEmpty()
         && memberMarks.getIntersection().getMinTime() > getTimeLimit(wallClockMillis);
   }
 
@@ -169,14 +169,12 @@ final class SourceProgress {
     } else {
       ProducerRecord previous = producers.get(record.index()).record;
       memberCount -= previous.isMember() ? 1 : 0;
-      expiredCount -= previous.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
       if (!previous.name().equals(record.name())) {
         producersByName.remove(previous.name());
         producers.set(record.index(), new ProducerEntry(record, nowNanos));
       }
     }
     memberCount += record.isMember() ? 1 : 0;
-    expiredCount += record.state() == ProducerRecord.State.EXPIRED ? 1 : 0;
     ProducerEntry producer = producers.get(record.index());
     producersByName.put(record.name(), producer);
     producer.setRecord(record, nowNanos);
@@ -197,6 +195,9 @@ final class SourceProgress {
     memberMarks.setRegion(
         producer.record.index(),
         producer.record.isMember() ? producer.getSealedRegion() : SealMap.FULL);
+    returnableIndexes.set(
+        producer.record.index(),
+        producer.record.state() == ProducerRecord.State.EXPIRED && !producer.isFinished());
   }
 
   /** Returns the region that the members' marks allow to close. */

@@ -31,6 +31,9 @@ final class TruncationMonitor {
 
   private final Map<Shard, List<Report>> reports = new LinkedHashMap<>();
 
+  /** The last offsets of each group. A record that repeats them truncates nothing. */
+  private final Map<LogGroup, long[]> truncatedOffsets = new HashMap<>();
+
   private int firstActiveStage;
 
   /** By stage, the first shard that no resharding has ended. */
@@ -80,7 +83,9 @@ final class TruncationMonitor {
                 shard.stage() < firstActiveStage
                     || shard.index() < firstActiveShards.getOrDefault(shard.stage(), 0));
     for (Truncation truncation : change.getUpdated(Truncation.class)) {
+      long[] previousOffsets = truncatedOffsets.put(truncation.group(), truncation.offsets());
       if (truncation.group().kind() == LogGroup.Kind.SOURCE
+          && !Arrays.equals(previousOffsets, truncation.offsets())
           && !start
               .getPosition(truncation.group())
               .hasReached(
