@@ -46,7 +46,7 @@ final class FeedHistory {
     double jumpMillis = (double) filter.findVotedTime() - confirmedTime;
     double gapMillis = computeAverageGapMillis(confirmedTime, earlierCount);
     if (voteCount >= MIN_GAP_SAMPLE_COUNT) {
-      gapMillis = Math.max(gapMillis, filter.findLowerQuartileGapMillis());
+      gapMillis = Math.max(gapMillis, filter.computeVoteGapMillis());
     }
     return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * gapMillis * voteCount;
   }

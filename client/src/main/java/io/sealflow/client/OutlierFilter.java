@@ -66,14 +66,17 @@ public final class OutlierFilter {
   }
 
   /**
-   * Returns the lower quartile of the differences between consecutive times of the vote, which is
-   * not positive for equal or unordered times. Requires a vote of at least two events.
+   * Returns how far the times of the vote advance for each event, from the upper quartile of its
+   * first third to the lower quartile of its last third. That is not positive for equal or
+   * unordered times. Requires a vote of at least three events.
    */
-  double findLowerQuartileGapMillis() {
-    double[] gaps = new double[voteCount - 1];
-    Arrays.setAll(gaps, index -> (double) times[index + 1] - times[index]);
-    Arrays.sort(gaps);
-    return gaps[gaps.length / 4];
+  double computeVoteGapMillis() {
+    int count = voteCount / 3;
+    long[] first = Arrays.copyOf(times, count);
+    long[] last = Arrays.copyOfRange(times, voteCount - count, voteCount);
+    Arrays.sort(first);
+    Arrays.sort(last);
+    return ((double) last[count / 4] - first[3 * count / 4]) / (voteCount / 2.0);
   }
 
   /** Counts {@code time} without a vote. The jumps that remain beyond it start another one. */

@@ -115,6 +115,22 @@ class ConfirmedEventTimeTest {
     }
   }
 
+  /** The session starts beyond the lateness of its seal, so all of its events are jumps. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 200})
+  void burstyBacklogOfALaterSessionCountsWhole(int burstSize) {
+    eventTime = createEventTime(LATENESS_MILLIS, START_MILLIS - 20_000);
+    long time = 0;
+    for (int index = 0; index < 4_000; index++) {
+      time = START_MILLIS + 4_000L * (index / burstSize) + index % burstSize;
+      addEvent(time);
+    }
+
+    pauseFor(1_000);
+
+    assertThat(sealedTime).isEqualTo(time - LATENESS_MILLIS);
+  }
+
   @Test
   void lastJumpOfADenseFeedCountsOnceTheClockHasAdvancedAsFar() {
     long lastTime = addOrderedEvents(100, 1_000);
