@@ -92,8 +92,8 @@ final class RetryComparison {
   /**
    * Adds the next retry.
    *
-   * @param digests its digest, followed by those that it would have had with fewer fields, if it is
-   *     unknown how many fields the saved digest covers
+   * @param digests its digest, followed by those that it would have had without fields that the
+   *     saved digest may not cover
    */
   void addRetry(Retry retry, long[] digests) {
     long sequence = retry.getSequence();

@@ -9,6 +9,10 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +20,18 @@ import org.jspecify.annotations.Nullable;
  * only if it was compared and is equal, or if the input is declared immutable.
  */
 final class RetryResolver {
+  /** Up to this many optional fields with a path, a retry is compared for each subset of them. */
+  private static final int MAX_SUBSET_FIELD_COUNT = 6;
+
   private final Source source;
   private final boolean isInputImmutable;
   private final long[] fieldSeeds;
+
+  /**
+   * The empty set, and then the sets of fields that release 0.4.0 may have saved as null for an
+   * unchanged text, because it matched fewer spellings of a path.
+   */
+  private final List<int[]> nullFieldSets;
 
   /** The fewest fields that the source can have had. */
   private final int minFieldCount;
@@ -40,6 +53,30 @@ final class RetryResolver {
       fieldCount--;
     }
     minFieldCount = fieldCount;
+    nullFieldSets = listNullFieldSets(source);
+  }
+
+  private static List<int[]> listNullFieldSets(Source source) {
+    Schema schema = source.schema();
+    int[] fields =
+        IntStream.range(0, schema.size())
+            .filter(index -> schema.getField(index).optional())
+            .filter(index -> source.fieldPaths().containsKey(schema.getField(index).name()))
+            .toArray();
+    List<int[]> sets = new ArrayList<>();
+    sets.add(new int[0]);
+    for (int field : fields) {
+      int extendedCount = fields.length <= MAX_SUBSET_FIELD_COUNT ? sets.size() : 1;
+      for (int index = 0; index < extendedCount; index++) {
+        int[] extended = Arrays.copyOf(sets.get(index), sets.get(index).length + 1);
+        extended[extended.length - 1] = field;
+        sets.add(extended);
+      }
+    }
+    if (fields.length > MAX_SUBSET_FIELD_COUNT) {
+      sets.add(fields);
+    }
+    return sets;
   }
 
   /** Takes the rows whose sequence numbers {@code state} has used, which precede all others. */
@@ -131,8 +168,10 @@ final class RetryResolver {
     if (fieldCount == RecentDigests.UNKNOWN_FIELD_COUNT) {
       return RowDigests.computePrefixDigests(fieldSeeds, request, row, minFieldCount, presentCount);
     }
-    return fieldCount < presentCount && fieldCount >= minFieldCount
-        ? RowDigests.computePrefixDigests(fieldSeeds, request, row, fieldCount, fieldCount)
+    boolean hasFewerFields = fieldCount < presentCount && fieldCount >= minFieldCount;
+    return hasFewerFields || nullFieldSets.size() > 1
+        ? RowDigests.computeDigestsWithNulls(
+            fieldSeeds, request, row, hasFewerFields ? fieldCount : presentCount, nullFieldSets)
         : new long[] {request.getDigests(source.schema())[row]};
   }
 

@@ -5,6 +5,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,16 +81,45 @@ final class RowDigests {
       if (count >= minCount) {
         digests[maxCount - count] = convertToDigest(hash, request.getSequence(row));
       }
-      if (count < maxCount && !request.batch.getColumn(count).isNull(row)) {
-        Column column = request.batch.getColumn(count);
-        long value =
-            column.type() == FieldType.STRING
-                ? hashString(column.getString(row))
-                : column.values()[row];
-        hash += mixBits(value + seeds[count]);
+      if (count < maxCount) {
+        hash += hashValue(request.batch.getColumn(count), row, seeds[count]);
       }
     }
     return digests;
+  }
+
+  /**
+   * Returns the digest that {@code row} would have over its first {@code fieldCount} fields with
+   * nulls in those of each of {@code nullFieldSets}.
+   */
+  static long[] computeDigestsWithNulls(
+      long[] seeds, EventsRequest request, int row, int fieldCount, List<int[]> nullFieldSets) {
+    long[] hashes = new long[seeds.length];
+    long rowHash = 0;
+    for (int index = 0; index < fieldCount; index++) {
+      hashes[index] = hashValue(request.batch.getColumn(index), row, seeds[index]);
+      rowHash += hashes[index];
+    }
+    long[] digests = new long[nullFieldSets.size()];
+    for (int index = 0; index < digests.length; index++) {
+      long hash = rowHash;
+      for (int field : nullFieldSets.get(index)) {
+        hash -= hashes[field];
+      }
+      digests[index] = convertToDigest(hash, request.getSequence(row));
+    }
+    return digests;
+  }
+
+  private static long hashValue(Column column, int row, long seed) {
+    if (column.isNull(row)) {
+      return 0;
+    }
+    long value =
+        column.type() == FieldType.STRING
+            ? hashString(column.getString(row))
+            : column.values()[row];
+    return mixBits(value + seed);
   }
 
   private static long convertToDigest(long hash, long sequence) {

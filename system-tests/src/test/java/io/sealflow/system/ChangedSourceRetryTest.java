@@ -73,6 +73,39 @@ class ChangedSourceRetryTest {
     }
   }
 
+  /** Release 0.4.0 saved nulls for the columns of this input, as the first request does. */
+  @Test
+  void retryThatOnlyAddsValuesOfPathsIsNoConflict() throws Exception {
+    String text =
+        """
+        pipeline: paths
+        sources:
+          cards:
+            fields:
+              id: int64
+              card: {type: string, optional: true, path: card.id}
+              shop: {type: int64, optional: true, path: shop.id}
+              city: {type: string, optional: true, path: shop.city}
+        sinks: [cards]
+        """;
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3, 1, Map.of()).withSharedNodes());
+    try (var _ = new DeployedPipeline(cluster, text, 1)) {
+      GatewayClient gateway =
+          new GatewayClient(
+              cluster.getNodes(NodeRole.GATEWAY).getFirst(),
+              directory.resolve("credentials/admin.pem"));
+      String path = "/v1/sources/cards/producers/web/events?first_sequence=0";
+      assertThat(gateway.post(path, "id,shop.id\n1,5\n").status()).isEqualTo(200);
+
+      assertThat(gateway.post(path, "id,Card.ID,shop.id,Shop.City\n1,c1,5,Oslo\n").body())
+          .contains("OUTCOME_UNKNOWN")
+          .doesNotContain("SEQUENCE_CONFLICT");
+      assertThat(gateway.post(path, "id,Card.ID,shop.id\n1,c1,6\n").body())
+          .contains("SEQUENCE_CONFLICT");
+    }
+  }
+
   @Test
   void linesThatAreParsedDifferentlyKeepTheirOutcomesAndAdvanceNoSeal() throws Exception {
     String template =

@@ -5,20 +5,16 @@ import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.registry.TopicValueParser;
 import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where the assigned partitions continue, and throws where that would skip records. */
@@ -32,10 +28,11 @@ final class ImportStart {
 
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
-  private final String deadLetterTopic;
+  private final DeadLetterReader deadLetters;
   private final ValueFormat format;
   private final ExternalInput currentInput;
   private @Nullable Set<String> deadLetterOrigins;
+  private @Nullable Map<TopicPartition, Map<Long, Integer>> lateValueHashes;
 
   ImportStart(
       KafkaClients kafka,
@@ -43,7 +40,8 @@ final class ImportStart {
       Consumer<byte[], byte[]> reader,
       String source,
       ImportOptions options) {
-    deadLetterTopic = options.deadLetterTopic();
+    String deadLetterTopic = options.deadLetterTopic();
+    deadLetters = new DeadLetterReader(kafka, deadLetterTopic, reader.groupMetadata().groupId());
     format = options.format();
     this.reader = reader;
     currentInput = identity.getExternalInput();
@@ -114,7 +112,7 @@ final class ImportStart {
             rows ->
                 rowCount.addAndGet(
                     Arrays.stream(rows.lines())
-                        .filter(offset -> !isDeadLetter(kafka, partition, offset))
+                        .filter(offset -> !isDeadLetter(partition, offset))
                         .count()));
     try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
       scanner.assign(partitions);
@@ -151,34 +149,26 @@ final class ImportStart {
     }
   }
 
-  private boolean isDeadLetter(KafkaClients kafka, TopicPartition partition, long offset) {
+  private boolean isDeadLetter(TopicPartition partition, long offset) {
     if (deadLetterOrigins == null) {
-      deadLetterOrigins = readDeadLetterOrigins(kafka);
+      deadLetterOrigins = deadLetters.readOrigins();
     }
     return deadLetterOrigins.contains(PartitionImport.formatOrigin(partition, offset));
   }
 
-  private Set<String> readDeadLetterOrigins(KafkaClients kafka) {
-    Set<String> origins = new HashSet<>();
-    try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
-      List<TopicPartition> partitions =
-          scanner.partitionsFor(deadLetterTopic).stream()
-              .map(info -> new TopicPartition(deadLetterTopic, info.partition()))
-              .toList();
-      scanner.assign(partitions);
-      scanner.seekToBeginning(partitions);
-      Map<TopicPartition, Long> endOffsets = scanner.endOffsets(partitions);
-      while (endOffsets.entrySet().stream()
-          .anyMatch(end -> scanner.position(end.getKey()) < end.getValue())) {
-        for (var record : scanner.poll(POLL_TIMEOUT)) {
-          Header origin = record.headers().lastHeader(PartitionImport.ORIGIN_HEADER);
-          if (origin != null && origin.value() != null) {
-            origins.add(new String(origin.value(), StandardCharsets.UTF_8));
-          }
-        }
-      }
+  RepeatedOffsets findRepeatedOffsets(TopicPartition partition, long lastSavedSequence) {
+    OffsetAndMetadata committed = committedOffsets.get(partition);
+    return committed == null
+        ? RepeatedOffsets.NONE
+        : RepeatedOffsets.findOffsets(
+            committed, lastSavedSequence, () -> getLateValueHashes(partition));
+  }
+
+  private Map<Long, Integer> getLateValueHashes(TopicPartition partition) {
+    if (lateValueHashes == null) {
+      lateValueHashes = deadLetters.readLateValueHashes(committedOffsets);
     }
-    return origins;
+    return lateValueHashes.getOrDefault(partition, Map.of());
   }
 
   /**

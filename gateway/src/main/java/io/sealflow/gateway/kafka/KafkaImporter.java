@@ -196,6 +196,7 @@ public final class KafkaImporter {
                     producer,
                     sealers.get(partition),
                     start,
+                    starts.findRepeatedOffsets(partition, producer.getLastSavedSequence()),
                     importOptions.format(),
                     deadLetterTopic,
                     deadLetters::add));
@@ -322,14 +323,20 @@ public final class KafkaImporter {
         (partition, target) ->
             offsets.put(
                 partition,
-                identity.labelOffset(
-                    target.getPosition(),
-                    getSource(),
-                    target.getLastSavedSequence(),
-                    target.getJumpTime(),
-                    share)));
+                target
+                    .getRepeatedOffsets()
+                    .attachTo(
+                        identity.labelOffset(
+                            target.getPosition(),
+                            getSource(),
+                            target.getLastSavedSequence(),
+                            target.getJumpTime(),
+                            share))));
     writer.beginTransaction();
+    // Several imports may share the topic of the dead letters.
+    byte[] groupId = reader.groupMetadata().groupId().getBytes(StandardCharsets.UTF_8);
     for (var deadLetter : deadLetters) {
+      deadLetter.headers().add(PartitionImport.GROUP_HEADER, groupId);
       var unused = writer.send(deadLetter);
     }
     try {

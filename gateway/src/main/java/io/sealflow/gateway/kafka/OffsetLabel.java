@@ -22,7 +22,9 @@ record OffsetLabel(
   /** A topic id is 128 bits in Base64, so its last character holds only two bits. */
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18})(?:@(?<jump>-?\\d{1,19}))?(?:#(?<share>\\d+/\\d+))?)?");
+          "(?:"
+              + RepeatedOffsets.PREFIX_FORMAT
+              + ")?(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18})(?:@(?<jump>-?\\d{1,19}))?(?:#(?<share>\\d+/\\d+))?)?");
 
   static OffsetLabel parse(OffsetAndMetadata committed) {
     Matcher label = FORMAT.matcher(committed.metadata());

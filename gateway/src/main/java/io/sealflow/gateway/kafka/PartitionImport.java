@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionImport {
   static final String ORIGIN_HEADER = "sealflow-origin";
+  static final String CODE_HEADER = "sealflow-code";
+  static final String GROUP_HEADER = "sealflow-group";
   static final String REASON_HEADER = "sealflow-reason";
 
   /** For this long, the other partitions wait for the outcomes of a slice. */
@@ -47,6 +49,7 @@ final class PartitionImport {
   private final String deadLetterTopic;
   private final Consumer<ProducerRecord<byte[], byte[]>> deadLetters;
   private final @Nullable PartitionSealer sealer;
+  private final RepeatedOffsets repeatedOffsets;
   private final RecordSender sender;
   private final TopicValueParser parser;
   private List<ConsumerRecord<byte[], byte[]>> records = List.of();
@@ -81,11 +84,13 @@ final class PartitionImport {
       Producer producer,
       @Nullable PartitionSealer sealer,
       OffsetAndMetadata start,
+      RepeatedOffsets repeatedOffsets,
       ValueFormat format,
       String deadLetterTopic,
       Consumer<ProducerRecord<byte[], byte[]>> deadLetters) {
     this.producer = producer;
     this.sealer = sealer;
+    this.repeatedOffsets = repeatedOffsets;
     end = start;
     position = start;
     jumpTime = OffsetLabel.parse(start).jumpTime();
@@ -99,7 +104,8 @@ final class PartitionImport {
     sender =
         new RecordSender(
             producer,
-            sealer == null ? producer::sendParsedBatch : sealer,
+            repeatedOffsets.ignoreLegacyConflicts(
+                sealer == null ? producer::sendParsedBatch : sealer),
             1,
             (rejection, _) -> addDeadLetter(rejection));
     parser = new TopicValueParser(format, RecordInput.getInputSchema(producer.getSource()), sender);
@@ -183,6 +189,10 @@ final class PartitionImport {
     return needsRecords() ? end : position;
   }
 
+  RepeatedOffsets getRepeatedOffsets() {
+    return repeatedOffsets;
+  }
+
   long getJumpTime() {
     return jumpTime;
   }
@@ -241,7 +251,9 @@ final class PartitionImport {
     while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes) {
       var record = records.get(sliceEnd++);
       sliceBytes += getHeapBytes(record);
-      parser.parseValue(record.value(), record.offset());
+      if (!repeatedOffsets.isLateDeadLetter(record)) {
+        parser.parseValue(record.value(), record.offset());
+      }
     }
     unsentBytes -= sliceBytes;
     sliceRecordCount = sliceEnd - sentCount;
@@ -335,7 +347,7 @@ final class PartitionImport {
     deadLetter
         .headers()
         .add(ORIGIN_HEADER, origin.getBytes(UTF_8))
-        .add("sealflow-code", rejection.code().getBytes(UTF_8))
+        .add(CODE_HEADER, rejection.code().getBytes(UTF_8))
         .add(REASON_HEADER, rejection.reason().getBytes(UTF_8));
     sliceDeadLetters.add(deadLetter);
   }

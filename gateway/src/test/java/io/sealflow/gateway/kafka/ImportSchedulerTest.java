@@ -376,6 +376,7 @@ class ImportSchedulerTest {
             producer,
             Duration.ofSeconds(5),
             () -> Instant.ofEpochMilli(START_MILLIS).plusSeconds(clockSeconds));
-    return new PartitionImport(producer, sealer, start, ValueFormat.JSON, "dead", deadLetters::add);
+    return new PartitionImport(
+        producer, sealer, start, RepeatedOffsets.NONE, ValueFormat.JSON, "dead", deadLetters::add);
   }
 }

@@ -1,0 +1,106 @@
+package io.sealflow.gateway.kafka;
+
+import io.sealflow.client.SendResult;
+import io.sealflow.gateway.RecordSender;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The offsets of a partition whose earlier outcomes the cluster cannot confirm. Their ends are
+ * committed in front of the {@link OffsetLabel} until the import has passed them.
+ */
+final class RepeatedOffsets {
+  static final RepeatedOffsets NONE = new RepeatedOffsets(0, Map.of());
+
+  /** The labels of release 0.4.0 and earlier lack this prefix. */
+  static final String PREFIX_FORMAT =
+      "v2(?:,legacy=(?<legacyEnd>\\d{1,18}))?(?:,late=(?<lateEnd>\\d{1,18}))? ";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepeatedOffsets.class);
+  private static final Pattern PREFIX = Pattern.compile(PREFIX_FORMAT);
+
+  /** An earlier release, which read some values differently, has saved the offsets below this. */
+  private final long legacyEndOffset;
+
+  /** By offset, the hash of each value that is a dead letter because it was late. */
+  private final TreeMap<Long, Integer> lateValueHashes;
+
+  private RepeatedOffsets(long legacyEndOffset, Map<Long, Integer> lateValueHashes) {
+    this.legacyEndOffset = legacyEndOffset;
+    this.lateValueHashes = new TreeMap<>(lateValueHashes);
+  }
+
+  /**
+   * Returns those from {@code committed} on. {@code lateValueHashes} is read only if an operator
+   * has set the offset, as after a restore, and until the import has passed those records.
+   */
+  static RepeatedOffsets findOffsets(
+      OffsetAndMetadata committed,
+      long lastSavedSequence,
+      Supplier<Map<Long, Integer>> lateValueHashes) {
+    if (OffsetLabel.parse(committed).topicId().isEmpty()) {
+      return new RepeatedOffsets(0, lateValueHashes.get());
+    }
+    Matcher prefix = PREFIX.matcher(committed.metadata());
+    if (!prefix.lookingAt()) {
+      return new RepeatedOffsets(lastSavedSequence + 1, Map.of());
+    }
+    String legacyEnd = prefix.group("legacyEnd");
+    return new RepeatedOffsets(
+        legacyEnd == null ? 0 : Long.parseLong(legacyEnd),
+        prefix.group("lateEnd") == null ? Map.of() : lateValueHashes.get());
+  }
+
+  static int hashValue(ConsumerRecord<byte[], byte[]> record) {
+    return Arrays.hashCode(record.value());
+  }
+
+  /** Lateness depends on the slices, so a restored cluster could save such a record. */
+  boolean isLateDeadLetter(ConsumerRecord<byte[], byte[]> record) {
+    Integer hash = lateValueHashes.isEmpty() ? null : lateValueHashes.get(record.offset());
+    return hash != null && hash == hashValue(record);
+  }
+
+  /** Returns a sender that counts a retry as saved if an earlier release has saved other values. */
+  RecordSender.BatchSender ignoreLegacyConflicts(RecordSender.BatchSender target) {
+    return (sequences, batch) ->
+        sequences[0] < legacyEndOffset
+            ? target.sendBatch(sequences, batch).thenApply(this::removeLegacyConflicts)
+            : target.sendBatch(sequences, batch);
+  }
+
+  private SendResult removeLegacyConflicts(SendResult result) {
+    var refusals =
+        result.refusals().stream()
+            .filter(refusal -> !refusal.isConflict() || refusal.sequence() >= legacyEndOffset)
+            .toList();
+    if (refusals.size() < result.refusals().size()) {
+      LOGGER.warn(
+          "An earlier release has saved other values for some of the offsets {} to {}; they stay as saved",
+          result.firstSequence(),
+          result.lastSequence());
+    }
+    return new SendResult(result.firstSequence(), result.lastSequence(), refusals);
+  }
+
+  /** Returns {@code labeled} with the ends that lie beyond its offset. */
+  OffsetAndMetadata attachTo(OffsetAndMetadata labeled) {
+    long lateEndOffset = lateValueHashes.isEmpty() ? 0 : lateValueHashes.lastKey() + 1;
+    return new OffsetAndMetadata(
+        labeled.offset(),
+        labeled.leaderEpoch(),
+        "v2"
+            + (legacyEndOffset > labeled.offset() ? ",legacy=" + legacyEndOffset : "")
+            + (lateEndOffset > labeled.offset() ? ",late=" + lateEndOffset : "")
+            + " "
+            + labeled.metadata());
+  }
+}

@@ -1,0 +1,18 @@
+# A restored import saved a record that it had found late
+
+Found by an independent model-run test.
+
+**Symptom.** A window's total was 60, and one late record of 1,000 was a dead letter. After a restore and a reset of the offsets, the total was 1,060.
+
+**Cause.** An import seals after each slice, so lateness depends on how polls divide the partition. The replay read the record in one slice with its predecessors.
+
+**Fix.** The dead-letter topic has the lost outcome. After an operator has set an offset, the import reads that topic and omits its own late records. The label holds their end, so a restart during the replay reads them again.
+Several imports share the topic, so a dead letter now names its consumer group, and its value must be equal too.
+
+**Rejected.** Deciding lateness for each record, whatever the slices: more records would be late in ordinary runs, and the votes on outliers use the clock. Trusting the origin alone: another import's dead letter would drop a valid record.
+
+**Cost.** Such a start reads the whole dead-letter topic.
+
+**What remains, by reading.** A late record counts if 0.4.0 wrote its dead letter, or Kafka has deleted that. A record beyond the lateness that its slice saved the first time can be late in the replay, and then becomes a dead letter.
+
+**Tests.** `KafkaRepeatedOffsetsTest.lateRecordIsNotSavedWhenItsOffsetIsImportedAgain`, `RepeatedOffsetsTest`.
