@@ -13,6 +13,19 @@ Several imports share the topic, so a dead letter now names its consumer group, 
 
 **Cost.** Such a start reads the whole dead-letter topic.
 
-**What remains, by reading.** A late record counts if 0.4.0 wrote its dead letter, or Kafka has deleted that. A record beyond the lateness that its slice saved the first time can be late in the replay, and then becomes a dead letter.
+**What remains, by reading.** A late record counts if 0.4.0 wrote its dead letter, or Kafka has deleted that.
 
 **Tests.** `KafkaRepeatedOffsetsTest.lateRecordIsNotSavedWhenItsOffsetIsImportedAgain`, `RepeatedOffsetsTest`.
+
+## The opposite direction (open)
+
+Another independent model-run test had 300 records that were 100 s out of order, and that their slices saved. In the replay three became dead letters, and three delivered totals shrank.
+These options were compared by reading; none was built.
+
+| Option | Why not |
+|---|---|
+| Refuse each record that is behind the lateness of its predecessors | All 300 would be dead letters in an ordinary run. The confirmed time also depends on the clock and on restarts, so a replay could still differ |
+| Seal nothing until the replay has passed the lost offsets, or only behind their earliest remaining time | It is safe, and the likely fix. It needs the end of those offsets, which the operator's reset overwrites, so the import would have to go back by itself |
+| The same, up to the end of the partition | After a long outage, the whole backlog would stay in open windows |
+
+`KafkaRepeatedOffsetsTest.knownBugSavedRecordIsLateWhenItsOffsetIsImportedAgain` expects the failure.

@@ -9,6 +9,7 @@ import io.sealflow.node.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,7 +28,9 @@ class KafkaRepeatedOffsetsTest {
         upgraded: {fields: {id: int64}}
         lost: {fields: {id: int64, time: timestamp}, seal: [time]}
         restored: {fields: {id: int64, time: timestamp}, seal: [time]}
-      sinks: [upgraded, lost, restored]
+        live: {fields: {id: int64, time: timestamp}, seal: [time]}
+        replayed: {fields: {id: int64, time: timestamp}, seal: [time]}
+      sinks: [upgraded, lost, restored, live, replayed]
       """;
 
   @TempDir static Path directory;
@@ -106,6 +109,31 @@ class KafkaRepeatedOffsetsTest {
         .map(List::getFirst)
         .containsExactlyInAnyOrder(0L, 2L);
     assertThat(broker.readCommitted("payments.dead-letter")).hasSize(3);
+  }
+
+  /** An expected failure; see journal/bug-kafka-late-record-after-restore.md. */
+  @Test
+  void knownBugSavedRecordIsLateWhenItsOffsetIsImportedAgain() throws Exception {
+    broker.createTopic("taps", 1);
+    sendValues("taps", formatEvents(0, 8_100, 8_100));
+    importRecords("live", "taps", 8_100, "--max-lateness=5s");
+    // These arrive in one poll, so the last one precedes their seal. A replay's slice ends among
+    // them.
+    sendValues("taps", formatEvents(8_100, 8_300, 8_299));
+    importRecords("live", "taps", 8_301, "--max-lateness=5s");
+    assertThat(pipeline.readDrained("live").size()).isEqualTo(8_300);
+    setOffset("replayed", "taps", "");
+
+    importRecords("replayed", "taps", 8_301, "--max-lateness=5s");
+
+    assertThat(pipeline.readDrained("replayed").size()).isEqualTo(8_299);
+  }
+
+  /** The events are a second apart, but that with {@code oldId} has the time of the first one. */
+  private static String[] formatEvents(int firstId, int endId, int oldId) {
+    return IntStream.range(firstId, endId)
+        .mapToObj(id -> formatEvent(id, 1000L * (id == oldId ? firstId : id)))
+        .toArray(String[]::new);
   }
 
   private static String formatEvent(int id, long offsetMillis) {

@@ -37,7 +37,7 @@ record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
     Map<TopicPartition, Map<Long, Integer>> hashes = new HashMap<>();
     readRecords(
         record -> {
-          String[] origin = getHeader(record, PartitionImport.ORIGIN_HEADER).split("@");
+          String[] origin = getHeader(record, PartitionImport.ORIGIN_HEADER).split("@", -1);
           TopicPartition partition = origin.length == 2 ? partitionsByName.get(origin[0]) : null;
           OffsetAndMetadata start = partition == null ? null : starts.get(partition);
           if (start != null
