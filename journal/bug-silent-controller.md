@@ -24,4 +24,7 @@ Spin then finds, at depth 21, a group that commits although it lacks a committed
 Other witnesses do not tell the two runs apart either: A can acknowledge the command to a client before any other node has seen it. A last message from B to C would,
 but a killed process sends none.
 
+**The argument holds for any protocol.** One that continues while C is silent must let A and B commit without a message that reaches C, so the second run exists, whatever the logs or the founding rule hold.
+Two deciding sets must therefore share two controllers, one of which may have an old disk. With one silent controller, that needs at least four. Only a bound on clock rates, which the fault model excludes, or further witnesses can replace them.
+
 **Test.** `system-tests/known-bugs/restart-beside-silent-controller` is expected to fail; its control restarts after 15 s.
