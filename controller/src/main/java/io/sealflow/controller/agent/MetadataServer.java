@@ -30,7 +30,6 @@ import java.util.Set;
 final class MetadataServer {
   private static final Duration PUSH_INTERVAL = Duration.ofMillis(20);
   private static final Duration SUBSCRIPTION_TIMEOUT = Duration.ofMillis(1500);
-  private static final int CHUNK_BYTES = 256 << 10;
 
   /** Heartbeats wait behind updates, so few of those may be unacknowledged. */
   private static final int WINDOW_BYTES = 4 * MetadataFollower.ACKNOWLEDGEMENT_BYTES;
@@ -50,6 +49,7 @@ final class MetadataServer {
     long progressNanos;
     long offeredSnapshotVersion;
     long renewalNanos;
+    SnapshotPacer pacer = new SnapshotPacer(0, 0);
 
     Subscriber(MetadataScope scope) {
       this.scope = scope;
@@ -228,6 +228,9 @@ final class MetadataServer {
       snapshots.put(subscriber.scope, snapshot);
     }
     subscriber.offeredSnapshotVersion = snapshot.getVersion();
+    if (subscriber.pacer.getSnapshotVersion() != snapshot.getVersion()) {
+      subscriber.pacer = new SnapshotPacer(snapshot.getVersion(), loop.getMonotonicNanos());
+    }
     history.setRequiredVersion(findRequiredVersion());
     peer.send(
         new SnapshotChunk(
@@ -239,15 +242,19 @@ final class MetadataServer {
     if (snapshot == null || snapshot.getVersion() != fetch.version()) {
       return;
     }
-    if (!isPermitted(peer, fetch.scope()) || fetch.offset() < 0) {
+    Subscriber subscriber = subscribers.get(peer);
+    if (subscriber == null || subscriber.scope != fetch.scope() || fetch.offset() < 0) {
       return;
     }
-
+    int chunkBytes = subscriber.pacer.admitRequest(fetch.offset(), loop.getMonotonicNanos());
+    if (chunkBytes == 0) {
+      return;
+    }
     SnapshotParts.Part part = snapshot.encodePart(fetch.offset());
     history.recordSnapshotBytes(snapshot.getEncodedBytes());
     if (fetch.offset() < part.getEndOffset()) {
       int startIndex = fetch.offset() - part.offset();
-      int endIndex = Math.min(startIndex + CHUNK_BYTES, part.bytes().length);
+      int endIndex = Math.min(startIndex + chunkBytes, part.bytes().length);
       peer.send(
           new SnapshotChunk(
               snapshot.getVersion(),
