@@ -28,4 +28,4 @@ These options were compared by reading; none was built.
 | Seal nothing until the replay has passed the lost offsets, or only behind their earliest remaining time | It is safe, and the likely fix. It needs the end of those offsets, which the operator's reset overwrites, so the import would have to go back by itself |
 | The same, up to the end of the partition | After a long outage, the whole backlog would stay in open windows |
 
-`KafkaRepeatedOffsetsTest.knownBugSavedRecordIsLateWhenItsOffsetIsImportedAgain` expects the failure.
+`KafkaRepeatedOffsetsTest.knownBugSavedRecordIsLateInAnotherSlice` expects the failure. It shows the cause without a restore, because a replay's slices are not repeatable.

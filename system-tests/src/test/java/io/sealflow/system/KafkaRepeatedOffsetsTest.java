@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -111,29 +112,29 @@ class KafkaRepeatedOffsetsTest {
     assertThat(broker.readCommitted("payments.dead-letter")).hasSize(3);
   }
 
-  /** An expected failure; see journal/bug-kafka-late-record-after-restore.md. */
+  /**
+   * An expected failure; see journal/bug-kafka-late-record-after-restore.md. The second topic
+   * stands for a replay of the first one whose slice ends before the last record.
+   */
   @Test
-  void knownBugSavedRecordIsLateWhenItsOffsetIsImportedAgain() throws Exception {
-    broker.createTopic("taps", 1);
-    sendValues("taps", formatEvents(0, 8_100, 8_100));
-    importRecords("live", "taps", 8_100, "--max-lateness=5s");
-    // These arrive in one poll, so the last one precedes their seal. A replay's slice ends among
-    // them.
-    sendValues("taps", formatEvents(8_100, 8_300, 8_299));
-    importRecords("live", "taps", 8_301, "--max-lateness=5s");
-    assertThat(pipeline.readDrained("live").size()).isEqualTo(8_300);
-    setOffset("replayed", "taps", "");
+  void knownBugSavedRecordIsLateInAnotherSlice() throws Exception {
+    String[] values =
+        IntStream.range(0, 21)
+            .mapToObj(id -> formatEvent(id, 1000L * (id % 20)))
+            .toArray(String[]::new);
+    broker.createTopic("live", 1);
+    sendValues("live", values);
+    importRecords("live", "live", 21, "--max-lateness=5s");
+    assertThat(pipeline.readDrained("live")).hasSize(21);
 
-    importRecords("replayed", "taps", 8_301, "--max-lateness=5s");
+    broker.createTopic("replayed", 1);
+    sendValues("replayed", Arrays.copyOf(values, 20));
+    importRecords("replayed", "replayed", 20, "--max-lateness=5s");
+    sendValues("replayed", values[20]);
+    // A transaction marker has taken the offset 20.
+    importRecords("replayed", "replayed", 22, "--max-lateness=5s");
 
-    assertThat(pipeline.readDrained("replayed").size()).isEqualTo(8_299);
-  }
-
-  /** The events are a second apart, but that with {@code oldId} has the time of the first one. */
-  private static String[] formatEvents(int firstId, int endId, int oldId) {
-    return IntStream.range(firstId, endId)
-        .mapToObj(id -> formatEvent(id, 1000L * (id == oldId ? firstId : id)))
-        .toArray(String[]::new);
+    assertThat(pipeline.readDrained("replayed")).hasSize(20);
   }
 
   private static String formatEvent(int id, long offsetMillis) {
