@@ -9,6 +9,18 @@ grows while the pool has room. Otherwise the lookup drops everything, waits for 
 and reserving the maximum would run all lookups one at a time. Answers beyond the pool get 413, at which the Python package halves its request.
 
 Cost: under a shortage, records are fetched again. A small gateway refuses some answers below 64 MiB that it could serve alone before.
-A lookup of a few keys still uses up to 64 KiB of answers without a reservation, like the first chunk of a body.
 
 Tests: `LookupMemoryTest`, and `test_concurrent_lookups_of_large_records_fit_the_gateway` in `python/tests/test_lookups.py`.
+
+## Many waiting requests
+
+An independent model-run test ended a gateway of 512 MiB with 2,500 lookups of 240 keys that waited for a `complete_before`.
+
+**Cause.** Small requests reserved nothing, which is safe only under the 64 permits, and lookups take none. A request that waited for a permit also held its first 64 KiB, whatever its kind.
+
+**Fix.** Every lookup reserves its keys and its first answers; small ones have a pool of their own, and then queue with the large ones. That wait counts as part of `wait_ms`, so a queue of waiting lookups ends together.
+`RequestAdmission` counts what any request holds before that, and answers 503 beyond its share. Lookups, reads, events and other writes have separate shares, so that none blocks the seal that it waits for.
+
+**Cost.** A gateway of 512 MiB admits about 160 lookups and 320 uploads with bodies of 64 KiB or more at a time, and thousands of small ones. Connections themselves are still not limited.
+
+**Test.** `test_waiting_requests_of_many_connections_fit_the_gateway` in `python/tests/test_lookups.py`.

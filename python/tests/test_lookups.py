@@ -1,6 +1,11 @@
+import json
+import resource
+import ssl
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from http.client import HTTPSConnection
+from urllib.parse import urlsplit
 
 from cluster import TIMEOUT_SECONDS, ClusterTestCase
 
@@ -91,6 +96,29 @@ sinks:
 
         with ThreadPoolExecutor(8) as executor:
             self.assertEqual(list(executor.map(count_characters, range(8))), [70_000_000] * 8)
+
+    def test_waiting_requests_of_many_connections_fit_the_gateway(self):
+        _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(8192, max_file_count), max_file_count))
+        credentials = self.directory / "credentials"
+        context = ssl.create_default_context(cafile=credentials / "ca.pem")
+        context.load_cert_chain(credentials / "admin.pem")
+        keys = [str(index).ljust(250, "x") for index in range(240)]
+        body = json.dumps({"keys": keys, "complete_before": "2100-01-01T00:00:00Z", "wait_ms": 30_000})
+
+        def open_connection(_):
+            connection = HTTPSConnection(urlsplit(self.urls[1]).netloc, context=context, timeout=TIMEOUT_SECONDS)
+            self.addCleanup(connection.close)
+            connection.connect()
+            return connection
+
+        with ThreadPoolExecutor(8) as executor:
+            connections = list(executor.map(open_connection, range(2500)))
+        for connection in connections:
+            connection.request("POST", "/v1/sinks/totals/keys", body)
+
+        self.assertEqual({connection.getresponse().status for connection in connections}, {503})
+        self.assertIsNone(self.connect(self.urls[1]).open_table("totals").get("absent").record)
 
     def test_decimals_keep_every_digit(self):
         client, price = self.connect(), Decimal("9999999999999999.99")

@@ -76,6 +76,7 @@ public final class GatewayHandler implements HttpServer.Handler {
           MAX_ACTIVE_REQUESTS / 16,
           "earlier reports are still waiting for the controllers; repeat the request");
 
+  private final RequestAdmission admission = new RequestAdmission(HEAP_BYTES);
   private final MemorySemaphore uploadMemory =
       new MemorySemaphore(HEAP_BYTES / 8, Request.CHUNK_BYTES);
   private @Nullable List<Route> routes;
@@ -103,17 +104,20 @@ public final class GatewayHandler implements HttpServer.Handler {
     Request request =
         new Request(exchange, Credential.getPrincipal(session), () -> refusalFinder.apply(session));
     Semaphore permits = exchange.getMethod().equals("GET") ? readPermits : writePermits;
+    boolean isLookup = LOOKUP_PATH.matcher(exchange.getUri().getRawPath()).matches();
+    MemorySemaphore.Reservation admitted = null;
     try {
       try {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
+        admitted = admission.admitRequest(exchange, isLookup);
         request.receiveBody(uploadMemory);
         if (!areRevocationsCurrent.getAsBoolean()) {
           throw new HttpFailure(
               503, "UNAVAILABLE", "the gateway has not joined the cluster; repeat the request");
         }
         // A lookup reserves its own memory, and must not queue behind reads that wait for records.
-        if (!LOOKUP_PATH.matcher(exchange.getUri().getRawPath()).matches()) {
+        if (!isLookup) {
           request.acquirePermit(permits);
         }
         request.checkCredential();
@@ -132,6 +136,9 @@ public final class GatewayHandler implements HttpServer.Handler {
       request.writeResponse();
     } finally {
       request.releaseMemory();
+      if (admitted != null) {
+        admitted.shrinkTo(0);
+      }
     }
   }
 
@@ -183,7 +190,7 @@ public final class GatewayHandler implements HttpServer.Handler {
       SealflowClient client, MemorySemaphore responseMemory) {
     LookupEndpoints lookups =
         new LookupEndpoints(
-            client, new MemorySemaphore(HEAP_BYTES / 16, SMALL_REQUEST_BYTES), responseMemory);
+            client, HEAP_BYTES / 16, SMALL_REQUEST_BYTES, responseMemory);
     return List.of(
         new Route(
             "GET",

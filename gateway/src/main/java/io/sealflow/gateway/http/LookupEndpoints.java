@@ -36,6 +36,9 @@ final class LookupEndpoints {
    */
   private static final long BYTES_PER_KEY = 2048;
 
+  /** The keys are parsed, and encoded for the workers. */
+  private static final long COPIES_PER_BODY_BYTE = 2;
+
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
   /** The body of a batch. Its other members take precedence over the parameters. */
@@ -52,18 +55,27 @@ final class LookupEndpoints {
 
   private final SealflowClient client;
   private final MemorySemaphore keyMemory;
+
+  /** For lookups of up to {@link #smallLookupBytes}, so that they do not wait behind large ones. */
+  private final MemorySemaphore smallKeyMemory;
+
+  private final long smallLookupBytes;
   private final MemorySemaphore responseMemory;
   private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
 
   LookupEndpoints(
-      SealflowClient client, MemorySemaphore keyMemory, MemorySemaphore responseMemory) {
+      SealflowClient client, long poolBytes, long smallLookupBytes, MemorySemaphore responseMemory) {
     this.client = client;
-    this.keyMemory = keyMemory;
+    this.smallLookupBytes = smallLookupBytes;
+    keyMemory = new MemorySemaphore(poolBytes, 0);
+    smallKeyMemory = new MemorySemaphore(poolBytes, 0);
     this.responseMemory = responseMemory;
   }
 
   /** {@code values} has the text of each key field. */
   void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
+    request.authorizeSink(sink);
+    reserveKeyMemory(request, 1);
     SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
     sendAnswers(
         request,
@@ -79,9 +91,7 @@ final class LookupEndpoints {
       throw new IllegalArgumentException(
           "the body of a lookup exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    request.reserveMemory(
-        keyMemory,
-        BYTES_PER_KEY * Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
+    reserveKeyMemory(request, Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
     BatchBody body = request.readJson(BatchBody.class);
     JsonNode keys = body.keys;
     if (keys == null || !keys.isArray() || keys.size() > LookupMessages.MAX_KEY_COUNT) {
@@ -96,6 +106,16 @@ final class LookupEndpoints {
         keys.valueStream().map(key -> LookupText.parseKey(keySchema, getTexts(key))).toList(),
         (answers, decimals, output) ->
             LookupText.writeAnswers(answers, findCoveringCursor(answers, table), decimals, output));
+  }
+
+  /** Includes the answers that {@link LookupMemory} does not reserve. */
+  private void reserveKeyMemory(Request request, int keyCount) {
+    long byteCount =
+        Math.max(Request.CHUNK_BYTES, BYTES_PER_KEY * keyCount)
+            + COPIES_PER_BODY_BYTE * request.getBodyLength();
+    MemorySemaphore.Reservation small =
+        byteCount <= smallLookupBytes ? smallKeyMemory.tryReserveBytes(byteCount) : null;
+    request.addReservation(small != null ? small : keyMemory.reserveBytes(byteCount));
   }
 
   private void sendAnswers(Request request, SinkTable table, List<?> keys, AnswerWriter writer)
@@ -140,9 +160,9 @@ final class LookupEndpoints {
 
   /**
    * Returns the table of {@code sink}, with the requirements of {@code body} and the parameters.
+   * Each whole second of the wait for memory counts towards {@code wait_ms}.
    */
   private SinkTable openTable(Request request, String sink, BatchBody body) {
-    request.authorizeSink(sink);
     long waitMillis =
         body.waitMs != null
             ? body.waitMs
@@ -151,6 +171,7 @@ final class LookupEndpoints {
       throw new IllegalArgumentException(
           "wait_ms must be a number from 0 to " + MAX_WAIT_MILLIS + ", but is " + waitMillis);
     }
+    long remainingMillis = Math.max(0, waitMillis - 1000 * request.getAge().toSeconds());
     String cursor = body.cursor != null ? body.cursor : request.getParameter("cursor");
     String time =
         body.completeBefore != null ? body.completeBefore : request.getParameter("complete_before");
@@ -160,7 +181,7 @@ final class LookupEndpoints {
       tables.put(sink, table);
     }
     return table
-        .withWait(Duration.ofMillis(waitMillis))
+        .withWait(Duration.ofMillis(remainingMillis))
         .withCursor(cursor == null ? null : Cursor.parse(cursor))
         .withCompleteBefore(LookupText.parseTime(time));
   }
