@@ -24,3 +24,15 @@ An independent model-run test ended a gateway of 512 MiB with 2,500 lookups of 2
 **Cost.** A gateway of 512 MiB admits about 160 lookups and 320 uploads with bodies of 64 KiB or more at a time, and thousands of small ones. Connections themselves are still not limited.
 
 **Test.** `test_waiting_requests_of_many_connections_fit_the_gateway` in `python/tests/test_lookups.py`.
+
+## Sixteen large records
+
+An independent model-run test looked up 16 records of 5,000,000 characters. The reply exceeded a frame and was never delivered, or ended all three workers of 512 MiB, because the client hedges.
+
+**Cause.** A replica read 16 keys before it checked the size of its reply. That fits a message for events, but a sink's record may be eight times as large.
+
+**Fix.** A read of several keys ends as soon as its values exceed the reply's limit, and the replica then reads one key at a time. Sizing the read by the store's largest value was rejected: that reads the index of each new file on the event loop.
+
+**Cost.** One large record of such a reply is read twice.
+
+**Test.** `TableMemoryTest.replyEndsWithTheFirstLargeRecordBeyondItsLimit`.

@@ -2,6 +2,8 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
@@ -45,12 +47,7 @@ class TableMemoryTest {
 
   @Test
   void tablesFreeTheirBuffersAndCachesWhenThePoolShrinks() {
-    Bundle bundle = Bundles.create(PIPELINE, Map.of("shards", "4"));
-    await(
-        client
-            .getAdminClient()
-            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
-    Producer producer = await(client.openProducer(ProducerOptions.of("events", "0")));
+    Producer producer = deployPipeline(4);
     BatchBuilder rows = new BatchBuilder(producer.getSchema());
     List<Long> keys = LongStream.range(0, KEY_COUNT).boxed().toList();
     keys.forEach(key -> rows.addRow(List.of(key, "%050d".formatted(key))));
@@ -67,6 +64,36 @@ class TableMemoryTest {
 
     assertThat(pools).allMatch(pool -> pool.getReservedBytes() <= pool.getCapacityBytes() / 4);
     assertThat(await(table.lookUpKeys(keys))).allMatch(answer -> answer.isPresent());
+  }
+
+  @Test
+  void replyEndsWithTheFirstLargeRecordBeyondItsLimit() {
+    Producer producer = deployPipeline(1);
+    List<Long> keys = LongStream.range(0, 20).boxed().toList();
+    List<String> labels = keys.stream().map(key -> key + "x".repeat(key < 3 ? 1 : 600_000)).toList();
+    keys.forEach(key -> await(producer.send(List.of(key, labels.get(key.intValue())))));
+    await(client.getAdminClient().waitUntilDrained(TIMEOUT));
+    List<Integer> replySizes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof LookupReply reply)
+                    || replySizes.add(reply.records().stream().mapToInt(record -> record.length).sum()));
+
+    assertThat(await(await(client.openTable("labels")).lookUpKeys(keys)))
+        .map(answer -> answer.getRecord().get("label"))
+        .isEqualTo(labels);
+    assertThat(replySizes).isNotEmpty().allMatch(byteCount -> byteCount < 2 << 20);
+  }
+
+  private Producer deployPipeline(int shardCount) {
+    Bundle bundle = Bundles.create(PIPELINE, Map.of("shards", String.valueOf(shardCount)));
+    await(
+        client
+            .getAdminClient()
+            .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
+    return await(client.openProducer(ProducerOptions.of("events", "0")));
   }
 
   private <T> T await(CompletableFuture<T> future) {

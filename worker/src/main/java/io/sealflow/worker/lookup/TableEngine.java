@@ -144,10 +144,11 @@ final class TableEngine implements StageEngine {
     }
   }
 
-  List<byte[]> readRecords(List<byte[]> requestedKeys) {
-    lookupCount += requestedKeys.size();
+  @Nullable List<byte[]> readRecords(List<byte[]> requestedKeys, long maxBytes) {
     updateExpiry();
-    return rows.readRecords(requestedKeys, expiry);
+    List<byte[]> records = rows.readRecords(requestedKeys, expiry, maxBytes);
+    lookupCount += records == null ? 0 : records.size();
+    return records;
   }
 
   /** Returns the store, for reads that must not wait for the device. */

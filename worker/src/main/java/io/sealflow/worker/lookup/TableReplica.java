@@ -41,7 +41,7 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
   /** A reply ends with the keys of the read that exceeds this. */
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
-  /** The keys of one read of the store. With records of the maximum size, they fit a message. */
+  /** The keys of one read of the store, unless their records exceed {@link #MAX_REPLY_BYTES}. */
   private static final int READ_KEY_COUNT = 16;
 
   private final ShardContext context;
@@ -266,14 +266,18 @@ public final class TableReplica extends ForwardingEngine implements TableDriver.
   }
 
   private List<byte[]> readRecords(List<byte[]> keys) {
-    if (keys.size() <= READ_KEY_COUNT) {
-      return table.readRecords(keys);
-    }
     List<byte[]> records = new ArrayList<>(keys.size());
     long byteCount = 0;
+    int readKeyCount = READ_KEY_COUNT;
     while (records.size() < keys.size() && byteCount < MAX_REPLY_BYTES) {
-      int end = Math.min(keys.size(), records.size() + READ_KEY_COUNT);
-      for (byte[] record : table.readRecords(keys.subList(records.size(), end))) {
+      int end = Math.min(keys.size(), records.size() + readKeyCount);
+      long maxBytes = end - records.size() == 1 ? Long.MAX_VALUE : MAX_REPLY_BYTES;
+      List<byte[]> read = table.readRecords(keys.subList(records.size(), end), maxBytes);
+      if (read == null) {
+        readKeyCount = 1;
+        continue;
+      }
+      for (byte[] record : read) {
         records.add(record);
         byteCount += record.length;
       }

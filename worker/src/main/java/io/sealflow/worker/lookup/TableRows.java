@@ -1,5 +1,6 @@
 package io.sealflow.worker.lookup;
 
+import org.jspecify.annotations.Nullable;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -25,6 +26,11 @@ final class TableRows {
   static final byte[] ABSENT = {};
 
   private static final int SWEPT_ROWS_PER_SLICE = 2048;
+
+  /** Ends a read of the store. */
+  private static final class ByteLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final TableLayout layout;
   private final ShardRange keys;
@@ -136,9 +142,9 @@ final class TableRows {
 
   /**
    * Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. The cache must have
-   * been cleared since {@code expiry} last changed.
+   * been cleared since {@code expiry} last changed. Returns null as soon as the stored values exceed {@code maxBytes}.
    */
-  List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry) {
+  @Nullable List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry, long maxBytes) {
     List<byte[]> records = new ArrayList<>(requestedKeys.size());
     List<byte[]> missedKeys = new ArrayList<>();
     int[] missedIndexes = new int[requestedKeys.size()];
@@ -151,12 +157,21 @@ final class TableRows {
       records.add(record == null ? ABSENT : record);
     }
     if (!missedKeys.isEmpty()) {
-      store.readValues(
-          missedKeys,
-          (value, index) -> {
-            TableRow row = TableRow.decodeRow(value);
-            records.set(missedIndexes[index], row.isExpired(expiry) ? ABSENT : row.record());
-          });
+      long[] byteCount = {0};
+      try {
+        store.readValues(
+            missedKeys,
+            (value, index) -> {
+              byteCount[0] += value.length;
+              if (byteCount[0] > maxBytes) {
+                throw new ByteLimitException();
+              }
+              TableRow row = TableRow.decodeRow(value);
+              records.set(missedIndexes[index], row.isExpired(expiry) ? ABSENT : row.record());
+            });
+      } catch (ByteLimitException _) {
+        return null;
+      }
     }
     for (int index = 0; index < missedKeys.size(); index++) {
       cache.putRecord(missedKeys.get(index), records.get(missedIndexes[index]));
