@@ -9,6 +9,8 @@ A documented limit, which an independent model-run review listed as a bug.
 **Fix.** `HeapSpace` measures the free heap before such an allocation of 4 MiB or more, after a collection if necessary, and keeps an eighth of the heap free. Without space, the replica stops with an alarm that names the remedy.
 Other shards may have been the cause, so it tries again after 30 s, and then after twice as long each time. A write of cold partitions or before a handover frees nothing, and skips such a partition instead.
 
+The index of a sliding aggregate's keys, which seals of key ranges need and which cannot move to disk, is admitted in the same way.
+
 | Option, not built | Why |
 |---|---|
 | A fixed share of the heap for each key | It would stop pipelines whose large key is never evicted, which work |
@@ -16,7 +18,6 @@ Other shards may have been the cause, so it tries again after 30 s, and then aft
 | A limit by the pool's estimate | The estimate of an object can be wrong by a factor of ten. The test's object with a sixteenth of its heap reaches the check because the measured heap shrinks the cache |
 
 **Not covered.** Background merges read a large entry without this check, and so does a lookup before it decodes one. An object that takes far more than 16 times its encoding, or 32 consecutive callbacks that together fill the heap, can still end a worker.
-So can the keys of a sliding aggregate under key seals.
 
 **Cost.** A full collection before a large allocation in a heap that seems full.
 

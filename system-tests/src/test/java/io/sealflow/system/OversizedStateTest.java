@@ -2,6 +2,7 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The state of one key, or its codec, stops its shard and no process. */
 class OversizedStateTest {
   private static final String SMALL_MEMORY = "160MiB";
+  private static final long DAY_MILLIS = 86_400_000;
   private static final int ROWS_PER_BATCH = 1000;
   private static final String PIPELINE =
       """
@@ -147,6 +149,21 @@ class OversizedStateTest {
   }
 
   @Test
+  void keysOfASlidingAggregateUnderKeySealsStopItsShard() throws Exception {
+    String component =
+        "{type: aggregate, input: events, by: [id, text], sliding: {time: time, size: 2h, every: 1h}, compute: {total: count(*)}}";
+    String text = PIPELINE.formatted(component, "subject").replace("[time]\n", "[id, time]\n");
+    int rowCount = 200_000;
+    try (var pipeline = startPipeline(text)) {
+      Producer producer = sendRows(pipeline, rowCount, 1000);
+      producer.seal(List.of(KeyRange.of(7, 7)), DAY_MILLIS).join();
+      waitUntilSubjectStops(pipeline, "to index the keys");
+      producer.seal(DAY_MILLIS).join();
+      assertOnlySubjectStops(pipeline, rowCount, "to index the keys");
+    }
+  }
+
+  @Test
   void codecThatWritesWithoutEndStopsItsShard() throws Exception {
     try (var pipeline = startPipeline(createCustomPipeline(Mode.ENDLESS))) {
       sendEvents(pipeline, ROWS_PER_BATCH, 0);
@@ -178,6 +195,10 @@ class OversizedStateTest {
 
   /** Sends rows of one key, and seals their day. */
   private static void sendEvents(DeployedPipeline pipeline, int rowCount, int textLength) {
+    sendRows(pipeline, rowCount, textLength).seal(DAY_MILLIS).join();
+  }
+
+  private static Producer sendRows(DeployedPipeline pipeline, int rowCount, int textLength) {
     Producer producer = pipeline.openProducers("events", 1).getFirst();
     for (long from = 0; from < rowCount; from += ROWS_PER_BATCH) {
       BatchBuilder batch = new BatchBuilder(pipeline.topology.sources().getFirst().schema());
@@ -188,11 +209,18 @@ class OversizedStateTest {
                       List.of(0L, id, id, textLength == 0 ? "" : id + "x".repeat(textLength))));
       producer.sendBatch(batch.build());
     }
-    producer.seal(86_400_000).join();
+    return producer;
   }
 
   private static void assertOnlySubjectStops(DeployedPipeline pipeline, int rowCount, String cause)
       throws Exception {
+    waitUntilSubjectStops(pipeline, cause);
+    try (SinkRecords counts = pipeline.openSink("counts")) {
+      assertThat(counts.readAtLeast(1).getFirst()).endsWith((long) rowCount);
+    }
+  }
+
+  private static void waitUntilSubjectStops(DeployedPipeline pipeline, String cause) throws Exception {
     Conditions.waitUntil(
         "all replicas of one shard have stopped",
         () -> {
@@ -206,8 +234,5 @@ class OversizedStateTest {
                   .count()
               == 3;
         });
-    try (SinkRecords counts = pipeline.openSink("counts")) {
-      assertThat(counts.readAtLeast(1).getFirst()).endsWith((long) rowCount);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.sealflow.operators.aggregate;
 
+import io.sealflow.protocol.memory.HeapSpace;
 import io.sealflow.api.Schema;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.state.PartitionTable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * no snapshot.
  */
 final class GroupIndex {
+  /** The decoded keys, and the arrays that collect and sort them. */
+  private static final int COPIED_BYTES_PER_BYTE = 2;
+
   private final Schema schema;
   private final List<PartitionTable> tables;
   private final PartitionTable groups;
@@ -81,7 +85,13 @@ final class GroupIndex {
     }
   }
 
+  /** No pool counts the index, and it cannot move to disk. */
+  private static void requireHeap(long byteCount) {
+    HeapSpace.requireFreeBytes(byteCount, "to index the keys of a sliding aggregate");
+  }
+
   private void insertGroups(Batch keys) {
+    requireHeap(Math.min(groups.estimateBytes(), HeapSpace.MIN_CHECKED_BYTES));
     Batch groupKeys = new Batch(keys.rowCount(), keys.columns().subList(0, schema.size()));
     int[] newRows = groups.findOrInsert(groupKeys).findFirstRows(indexedFlag);
     if (!sortedByKeyColumns.isEmpty()) {
@@ -112,6 +122,7 @@ final class GroupIndex {
   }
 
   private Batch readAllGroups() {
+    requireHeap(COPIED_BYTES_PER_BYTE * groups.estimateBytes());
     BatchBuilder all = new BatchBuilder(schema);
     groups.visitPartitions((slots, keys) -> all.addRange(keys.get(), 0, slots.getCount()));
     return all.build();

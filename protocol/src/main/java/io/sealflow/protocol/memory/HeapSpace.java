@@ -33,7 +33,7 @@ public final class HeapSpace {
     System.gc();
     if (!hasFreeBytes(byteCount)) {
       throw new HeapShortageException(
-          "the state of one key needs at least %d MiB of free heap %s, and %d MiB are available. The state and the input are kept; raise the setting memory and restart the workers"
+          "state that cannot be divided needs at least %d MiB of free heap %s, and %d MiB are available. The state and the input are kept; raise the setting memory and restart the workers"
               .formatted(byteCount >> 20, purpose, getFreeBytes() >> 20));
     }
   }
