@@ -19,7 +19,7 @@ Neither changes a byte: an unchanged object equals its restored copy, and output
 
 **Streams.** A read through a stream at first counted as a change. A sequential stream that the callback has taken from a listed collection now counts as a query, if each function passed to it is a lambda or a read-only method reference that is created directly before the call. `set::remove` would run without instrumentation, and still counts as a change.
 
-**Remains.** A failure that has changed the object, or has made an unlisted call, still costs a decoding, and delays its shard (`failures-decode-large-object`). So does every failure in a process that has loaded a class that cannot be instrumented. Timers, closes and rows that a restore applies are not queued.
+**Remains.** A failure that has changed the object, or has made an unlisted call, still costs a decoding, and delays its shard (`SlowRollbackTest.knownBugEachFailureDecodesTheWholeObject`). An undo log of the changes would avoid that, but the JDK's collections are not instrumented, and the next callback needs the restored object, so failures cannot share a decoding either. So does every failure in a process that has loaded a class that cannot be instrumented. Timers, closes and rows that a restore applies are not queued.
 
 **Cost.** A store beside each assignment and unlisted call in component code. Once a shard has seen an object of n bytes, its custom components get at most 2 MiB / n rows at a time. Neither was measured.
 

@@ -43,4 +43,7 @@ Found by the simulator (`--archive`, seed 165, one of 80). At a full journal, re
 **Not fixed: seed 7002429,** which looks alike, and which this did not change. Nothing is stuck there. Its journals hold about 800 KB, and space returns only after a checkpoint, its upload, a restore point and a truncation,
 every 2 to 5 s. That passes less than the producers offer, so the backlog of an earlier fault grows, and no current window closes within 60 s. The seed passes on later code, probably only because its schedule has changed. It failed again at 6c7d3edb, and passed at d35c6258.
 
-Seed 7024 of `--lookups --event-time`, which fails in release 0.4.0, is no wrong answer either. With a memory budget of 32 KiB, one stage applies about one step a second while its checkpoints stay pending, so the replacement waits for its backlog. Why it is that slow was not isolated.
+Seed 7024 of `--lookups --event-time`, which fails in release 0.4.0, is no wrong answer either. With a memory budget of 32 KiB, one stage applies about one step a second while its checkpoints stay pending, so the replacement waits for its backlog.
+Nothing waits for memory there. Twenty stages share that budget, so nearly every slice of a step evicts, and a trace of the stage showed that it then waits for the worker's queues of writes and merges.
+The simulation delays each such task by up to 5 ms, which allows 800 a second; the workers ran 420 to 740. With a twentieth of that delay and nothing else changed, the seed passes on 0.4.0. So it is an overload of the simulated threads.
+Writing small batches on the event loop would avoid it, but would remove nearly all background work from the simulation, and was not built. On 0851d90f, the seeds 7000 to 7300 pass with `--replace` and with `--reshard`.

@@ -38,7 +38,7 @@ The shard's own run only hashes those logs (`FollowingLog`), and takes them over
   so `amount_profile` keeps its own feed. Its skips also select among unordered writes, which a second run would have to agree on.
 - A failure costs the others a restore and the replay since the checkpoint. The partial run takes no checkpoint, so after a restart it replays the whole outage.
 - During the replay after the repair, the worker holds the shard's state twice.
-- If both components fail, the second is reported only once the first is repaired.
+- If both components fail, the alarm names the second, but its record is reported only once the first is repaired.
 
 `FusedComponentsTest` has directed cases, and `simulate --poison` a fused pair with timers.
 Two of its seeds stalled for up to 48 s at the switch point of a corrected jar. The first guess, that the other component's log suspended the checkpoint, was wrong: the running shards took the

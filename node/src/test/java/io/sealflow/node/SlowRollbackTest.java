@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -115,6 +116,19 @@ class SlowRollbackTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).hasSize(RECORD_COUNT / 2);
     assertThat(BLOCKING_DECODE_COUNT).hasValueLessThan(30);
     assertThat(getAlarms()).isEmpty();
+  }
+
+  /** An expected failure; see journal/bug-failing-callbacks-block-workers.md. */
+  @Test
+  void knownBugEachFailureDecodesTheWholeObject() {
+    startProducer(Placement.ORDER, 1);
+    DECODE_COUNT.set(0);
+
+    sendHour(0);
+
+    int replicaCount = 3;
+    assertThat(DECODE_COUNT).hasValue(replicaCount * readColumn("errors", "code").size());
+    assertThat(DECODE_COUNT).hasPositiveValue();
   }
 
   /** Simulated time stands still during a task, so only the stack shows that a call is bounded. */

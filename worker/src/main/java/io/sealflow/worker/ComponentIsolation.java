@@ -71,6 +71,19 @@ final class ComponentIsolation implements ReplacedLogs {
     return run != null;
   }
 
+  /** Returns a sentence that continues the alarm of the failed component, or an empty string. */
+  String describeOtherStops() {
+    if (outputComponents.isEmpty()) {
+      return "";
+    }
+    List<String> names = new ArrayList<>(getContents().otherComponents);
+    names.remove(getContents().failedComponent);
+    return names.isEmpty()
+        ? ""
+        : ". The components %s have stopped too; their causes are reported once this one is resolved"
+            .formatted(names);
+  }
+
   /** Starts or keeps the partial run, before the own run begins at the stored checkpoint. */
   void prepareRun(ShardProgram program) {
     followingLogs.clear();

@@ -451,7 +451,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private void stopOrRestart(boolean isAtPoisonRecord) {
     if (isAtPoisonRecord) {
-      stopReplica(poisonRecords.describeStop(), null, true);
+      stopReplica(poisonRecords.describeStop() + isolation.describeOtherStops(), null, true);
     } else {
       start();
     }
