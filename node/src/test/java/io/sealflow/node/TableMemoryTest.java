@@ -2,8 +2,6 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
 import io.sealflow.client.SealflowClient;
@@ -11,12 +9,14 @@ import io.sealflow.client.SinkTable;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.lookup.LookupMessages.LookupReply;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +70,8 @@ class TableMemoryTest {
   void replyEndsWithTheFirstLargeRecordBeyondItsLimit() {
     Producer producer = deployPipeline(1);
     List<Long> keys = LongStream.range(0, 20).boxed().toList();
-    List<String> labels = keys.stream().map(key -> key + "x".repeat(key < 3 ? 1 : 600_000)).toList();
+    List<String> labels =
+        keys.stream().map(key -> key + "x".repeat(key < 3 ? 1 : 600_000)).toList();
     keys.forEach(key -> await(producer.send(List.of(key, labels.get(key.intValue())))));
     await(client.getAdminClient().waitUntilDrained(TIMEOUT));
     List<Integer> replySizes = new ArrayList<>();
@@ -79,7 +80,8 @@ class TableMemoryTest {
         .setFilter(
             (_, _, message) ->
                 !(message instanceof LookupReply reply)
-                    || replySizes.add(reply.records().stream().mapToInt(record -> record.length).sum()));
+                    || replySizes.add(
+                        reply.records().stream().mapToInt(record -> record.length).sum()));
 
     assertThat(await(await(client.openTable("labels")).lookUpKeys(keys)))
         .map(answer -> answer.getRecord().get("label"))

@@ -2,7 +2,6 @@ package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.seal.KeyRange;
 import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -16,6 +15,7 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.seal.KeyRange;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -220,7 +220,8 @@ class OversizedStateTest {
     }
   }
 
-  private static void waitUntilSubjectStops(DeployedPipeline pipeline, String cause) throws Exception {
+  private static void waitUntilSubjectStops(DeployedPipeline pipeline, String cause)
+      throws Exception {
     Conditions.waitUntil(
         "all replicas of one shard have stopped",
         () -> {

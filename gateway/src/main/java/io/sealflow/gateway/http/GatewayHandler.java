@@ -189,8 +189,7 @@ public final class GatewayHandler implements HttpServer.Handler {
   private static List<Route> createLookupRoutes(
       SealflowClient client, MemorySemaphore responseMemory) {
     LookupEndpoints lookups =
-        new LookupEndpoints(
-            client, HEAP_BYTES / 16, SMALL_REQUEST_BYTES, responseMemory);
+        new LookupEndpoints(client, HEAP_BYTES / 16, SMALL_REQUEST_BYTES, responseMemory);
     return List.of(
         new Route(
             "GET",

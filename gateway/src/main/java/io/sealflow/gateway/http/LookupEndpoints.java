@@ -64,7 +64,10 @@ final class LookupEndpoints {
   private final Map<String, SinkTable> tables = new ConcurrentHashMap<>();
 
   LookupEndpoints(
-      SealflowClient client, long poolBytes, long smallLookupBytes, MemorySemaphore responseMemory) {
+      SealflowClient client,
+      long poolBytes,
+      long smallLookupBytes,
+      MemorySemaphore responseMemory) {
     this.client = client;
     this.smallLookupBytes = smallLookupBytes;
     keyMemory = new MemorySemaphore(poolBytes, 0);
@@ -91,7 +94,8 @@ final class LookupEndpoints {
       throw new IllegalArgumentException(
           "the body of a lookup exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    reserveKeyMemory(request, Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
+    reserveKeyMemory(
+        request, Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
     BatchBody body = request.readJson(BatchBody.class);
     JsonNode keys = body.keys;
     if (keys == null || !keys.isArray() || keys.size() > LookupMessages.MAX_KEY_COUNT) {

@@ -1,6 +1,5 @@
 package io.sealflow.operators.aggregate;
 
-import io.sealflow.protocol.memory.HeapSpace;
 import io.sealflow.api.Schema;
 import io.sealflow.operators.InputTimes;
 import io.sealflow.operators.state.PartitionTable;
@@ -8,6 +7,7 @@ import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.memory.HeapSpace;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.sealflow.worker.lookup;
 
-import org.jspecify.annotations.Nullable;
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The last record of each key of one shard of a table. */
 final class TableRows {
@@ -142,9 +142,11 @@ final class TableRows {
 
   /**
    * Returns the record of each of {@code requestedKeys}, or {@link #ABSENT}. The cache must have
-   * been cleared since {@code expiry} last changed. Returns null as soon as the stored values exceed {@code maxBytes}.
+   * been cleared since {@code expiry} last changed. Returns null as soon as the stored values
+   * exceed {@code maxBytes}.
    */
-  @Nullable List<byte[]> readRecords(List<byte[]> requestedKeys, Map<LogId, Long> expiry, long maxBytes) {
+  @Nullable List<byte[]> readRecords(
+      List<byte[]> requestedKeys, Map<LogId, Long> expiry, long maxBytes) {
     List<byte[]> records = new ArrayList<>(requestedKeys.size());
     List<byte[]> missedKeys = new ArrayList<>();
     int[] missedIndexes = new int[requestedKeys.size()];
