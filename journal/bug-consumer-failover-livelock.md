@@ -32,3 +32,18 @@ least 320 ms. The readers of nodes are unchanged.
 ## Test
 
 `SlowConsumerLinkTest`, for which the simulated network has a bandwidth limit.
+
+## Links of 2 Mbit/s or less
+
+An independent, model-run test found the livelock again behind a token bucket: at 512 kbit/s, a consumer downloaded 7.5 MB for 9,339 of 20,000 records, which are 2 MB.
+
+**Cause.** A frame counted as growing only when a TLS record of 16 KiB was complete, and had to grow every 320 ms. One record or one retransmission takes that long there. The server that was left still sent its window, which lengthened the next server's gaps.
+
+**Fix.** `SocketByteCounter` counts bytes ahead of TLS, also for an ingest node that waits for a slow producer. And each further tick in which one frame grows adds 320 ms to the time for which any stream of that client may be idle, up to 20 s.
+The same consumer then got all records for 2.3 MB.
+
+**Cost.** A consumer on a slow link leaves a dead server later, by about four times the duration of its last frames. A link that carries a frame within 80 ms is not affected.
+
+**Not built.** A smaller first window would bound the waste of a wrong failover, but cost every consumer round trips. So calls to a node can still wait behind 4 MiB of its records.
+
+**Test.** The cases of `SlowConsumerLinkTest` with stalls. `SocketByteCounterTest`.

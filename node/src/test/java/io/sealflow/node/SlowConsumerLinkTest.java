@@ -14,6 +14,7 @@ import io.sealflow.simulator.Simulation;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Consumers whose links are slower than their failover timeout. */
@@ -25,8 +26,9 @@ class SlowConsumerLinkTest {
   private final SealflowClient client = pipeline.connect(process);
 
   @ParameterizedTest
-  @ValueSource(longs = {20_000, 200_000, 1_000_000})
-  void readsABacklogWithoutDownloadingItRepeatedly(long bytesPerSecond) {
+  @CsvSource({"20000, 0", "200000, 0", "1000000, 0", "20000, 600", "20000, 2000", "200000, 600"})
+  void readsABacklogWithoutDownloadingItRepeatedly(long bytesPerSecond, int stallMillis) {
+    simulation.getNetwork().setTransferStall(Duration.ofMillis(stallMillis));
     int recordCount = 250_000;
     pipeline.produceRecords(producer, recordCount);
     simulation

@@ -60,6 +60,7 @@ public final class SimulatedNetwork {
   private double lossProbability;
   private double duplicationProbability;
   private double reorderProbability;
+  private long transferStallNanos;
   private long frameCount;
   private long byteCount;
   private long refusalCount;
@@ -99,6 +100,14 @@ public final class SimulatedNetwork {
   public void setBandwidth(int senderAddress, int receiverAddress, long bytesPerSecond) {
     getLink(senderAddress, receiverAddress).nanosPerByte =
         bytesPerSecond == Long.MAX_VALUE ? 0 : 1e9 / bytesPerSecond;
+  }
+
+  /**
+   * Makes a partial frame stop growing in every second period of {@code stall}, as while TCP
+   * retransmits a segment. The bandwidth stays the same.
+   */
+  public void setTransferStall(Duration stall) {
+    transferStallNanos = stall.toNanos();
   }
 
   /** Drops all messages from and to {@code address}. */
@@ -173,9 +182,14 @@ public final class SimulatedNetwork {
     Link link = getLink(sender, receiver);
     Transfer transfer = link.transfers.peek();
     long nowNanos = getSendNanos(receiver);
-    return transfer == null || nowNanos <= transfer.startNanos
-        ? 0
-        : transfer.startPosition + (long) ((nowNanos - transfer.startNanos) / link.nanosPerByte);
+    if (transfer == null || nowNanos <= transfer.startNanos) {
+      return 0;
+    }
+    long elapsedNanos = nowNanos - transfer.startNanos;
+    if (transferStallNanos > 0 && elapsedNanos / transferStallNanos % 2 == 1) {
+      elapsedNanos -= elapsedNanos % transferStallNanos;
+    }
+    return transfer.startPosition + (long) (elapsedNanos / link.nanosPerByte);
   }
 
   void send(int sender, int receiver, Message message, int featureLevel) {

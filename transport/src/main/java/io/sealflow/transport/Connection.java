@@ -56,6 +56,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final SslHandler tls;
   private final boolean isDialed;
   private final FrameDecoder decoder;
+  private final SocketByteCounter socketBytes = new SocketByteCounter();
   private final EventLoop.Timer handshakeTimer;
   private State state = State.AWAITING_HELLO;
   private @Nullable RemotePeer peer;
@@ -73,6 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     decoder = new FrameDecoder(network.getSpareFrames());
     peer = dialedPeer;
     isDialed = dialedPeer != null;
+    channel.pipeline().addFirst(socketBytes);
     tls.setHandshakeTimeoutMillis(0);
     handshakeTimer =
         network.getLoop().schedule(HANDSHAKE_TIMEOUT, () -> close("the handshake timed out"));
@@ -87,7 +89,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   long getPartialFramePosition() {
-    return decoder.getPartialFramePosition();
+    return decoder.getPartialFramePosition() > 0 || socketBytes.isInsideRecord() ? socketBytes.getByteCount() : 0;
   }
 
   void writeFrame(WireWriter body) {
@@ -185,6 +187,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    socketBytes.recordPlaintext();
     while (state != State.CLOSED && input.isReadable()) {
       WireReader frame = decoder.readFrame(input);
       if (frame == null || principal == null) {

@@ -46,6 +46,9 @@ public final class FeedClient implements Feeds {
 
   private static final int SUSPENSION_TICKS = 13;
 
+  /** It falls by one in each tick, so a silent server is left after 20 s at most. */
+  private static final int MAX_SLOW_LINK_TICKS = 512;
+
   private static final int SUBSCRIPTION_WINDOW_BYTES = 4 << 20;
 
   private final EventLoop loop;
@@ -65,6 +68,7 @@ public final class FeedClient implements Feeds {
   private int roundTicks = 1;
   private int ticksSinceRound;
   private int remainingSuspensionTicks;
+  private int slowLinkTicks;
   private int serverCount;
   private long roundCount;
   private boolean isFlushScheduled;
@@ -217,6 +221,18 @@ public final class FeedClient implements Feeds {
     return roundTicks;
   }
 
+  /**
+   * Returns for how long a stream may be idle because the link is slow. All servers share it, and
+   * one that is left still sends its window, which slows the next.
+   */
+  int getSlowLinkTicks() {
+    return slowLinkTicks;
+  }
+
+  void recordSlowLink(int timeoutTicks) {
+    slowLinkTicks = Math.max(slowLinkTicks, Math.min(MAX_SLOW_LINK_TICKS, timeoutTicks));
+  }
+
   FeedSession getSession(int nodeId) {
     return sessions.computeIfAbsent(nodeId, id -> new FeedSession(this, network.getPeer(id)));
   }
@@ -266,6 +282,7 @@ public final class FeedClient implements Feeds {
 
   private void onTick() {
     remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
+    slowLinkTicks = Math.max(0, slowLinkTicks - 1);
     serverCount = 0;
     long minRoundMillis = 0;
     for (FeedSession session : sessions.values()) {

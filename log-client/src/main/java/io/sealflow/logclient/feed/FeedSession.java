@@ -24,6 +24,9 @@ final class FeedSession {
   /** The interval between the polls of a server that answers, and that no reader waits for. */
   static final int MAX_POLL_INTERVAL_TICKS = 4;
 
+  /** Each further tick in which one frame grows shows a slower link, with longer gaps. */
+  private static final int SLOW_LINK_TICKS_PER_GROWTH = 8;
+
   private final FeedClient client;
   private final Peer server;
   private final Map<Long, ReaderStream> streams = new LinkedHashMap<>();
@@ -40,6 +43,9 @@ final class FeedSession {
   private long periodMillis;
   private long partialFramePosition;
   private int remainingTransferTicks;
+
+  /** The ticks in which a frame has grown since the server's last message. */
+  private int growthTickCount;
 
   FeedSession(FeedClient client, Peer server) {
     this.client = client;
@@ -64,6 +70,10 @@ final class FeedSession {
     return !streams.isEmpty();
   }
 
+  int getSlowLinkTicks() {
+    return client.getSlowLinkTicks();
+  }
+
   int getUnansweredRounds() {
     return unansweredRounds;
   }
@@ -81,6 +91,9 @@ final class FeedSession {
         position > partialFramePosition
             ? TRANSFER_GAP_TICKS
             : Math.max(0, remainingTransferTicks - 1);
+    if (position > partialFramePosition) {
+      client.recordSlowLink(SLOW_LINK_TICKS_PER_GROWTH * growthTickCount++);
+    }
     partialFramePosition = position;
     streams.values().forEach(stream -> stream.countTick(remainingTransferTicks > 0));
   }
@@ -94,6 +107,7 @@ final class FeedSession {
   void recordAnswer() {
     isAnswerAwaited = false;
     unansweredRounds = 0;
+    growthTickCount = 0;
   }
 
   void onData(Data data) {
