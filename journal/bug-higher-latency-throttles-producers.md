@@ -42,6 +42,8 @@ On real processes, behind a proxy that began to add 0.5 to 1 s each way, these p
 |---|---|---|
 | 83, 99, 101, 91, 100, 100, 101, 101 | 10, 3, 3, 3, 3, 3, 2, 3 | 9, 24, 48, 79, 70, 70, 95, 94 |
 
+After a rise, the window returns to its initial size. That was first decided from the probe that had waited behind the queue, which reopened the window of a link of 40 KB/s and failed `SlowProducerLinkTest`.
+
 **Costs.**
 
 - The rate returns only after the next measurement and some long rounds: in 20 to 30 s in the simulator, and in about a minute in that run.

@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.client.AdminClient;
@@ -422,6 +423,19 @@ class CatchUpTest {
     assertThat(measureThroughput(3 * capacity, 10)).isGreaterThan(4L * capacity * minPercent / 100);
     runLoad(0, 30);
     assertCurrent();
+  }
+
+  /** A known issue: nothing limits appends by the speed of the feeds. */
+  @Test
+  void overloadedIngestNodesAcceptOnlyWhatTheyEvaluate() {
+    addIngestNodesUnderOverload(Job.SEAL, 6 * CAPACITY);
+
+    long savedCount = producers.stream().mapToLong(each -> each.getLastSavedSequence() + 1).sum();
+
+    assertThat(getDeliveredCount()).isPositive();
+    assumeTrue(
+        savedCount < getDeliveredCount() * 5 / 4,
+        "expected failure: %d events are saved, and %d evaluated".formatted(savedCount, getDeliveredCount()));
   }
 
   @Test

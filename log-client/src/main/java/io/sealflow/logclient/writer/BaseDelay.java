@@ -36,6 +36,7 @@ final class BaseDelay {
   private Phase phase = Phase.SENDING;
   private long phaseStartNanos;
   private long periodIndex;
+  private boolean isSampleAwaited;
 
   /** The least delay of the connection. */
   private long minNanos = Long.MAX_VALUE;
@@ -81,14 +82,20 @@ final class BaseDelay {
     }
   }
 
-  void addProbe(long sentNanos, long delayNanos, long nowNanos) {
+  /** Returns whether this is a measurement's first probe that was sent behind no entry. */
+  boolean addProbe(long sentNanos, long delayNanos, long nowNanos) {
     minNanos = Math.min(minNanos, delayNanos);
     recentMinNanos = Math.min(recentMinNanos, delayNanos);
     if (phase == Phase.DRAINING && sentNanos >= phaseStartNanos) {
       phase = Phase.SAMPLING;
       phaseStartNanos = nowNanos;
       recentMinNanos = delayNanos;
+      isSampleAwaited = true;
+      return false;
     }
+    boolean isFirstSample = isSampleAwaited && sentNanos >= phaseStartNanos;
+    isSampleAwaited &= !isFirstSample;
+    return isFirstSample;
   }
 
   /** Adds the delay of a probe that no measurement has affected. */

@@ -76,10 +76,6 @@ final class SendWindow {
   void handleTick(boolean hasWaited, long wallClockMillis, long nowNanos) {
     baseDelay.handleTick(hasWaited, queueingNanos, wallClockMillis, nowNanos);
     if (baseDelay.isMeasuring()) {
-      if ((double) baseDelay.getRiseNanos() > MAX_TARGET_NANOS) {
-        // The limit has shrunk for a delay that was no queue, and would regrow in many long rounds.
-        limitBytes = Math.max(limitBytes, initialBytes);
-      }
       burstEndBytes = sentBytes + limitBytes;
       queueingNanos = 0;
     }
@@ -115,7 +111,11 @@ final class SendWindow {
     confirmedBytes = Math.max(confirmedBytes, probe.sentBytes());
     long delayNanos = Math.max(0, nowNanos - probe.sentNanos() - reply.syncNanos());
     long pauseNanos = reply.pauseNanos() + senderPauseNanos;
-    baseDelay.addProbe(probe.sentNanos(), delayNanos, nowNanos);
+    boolean isMeasured = baseDelay.addProbe(probe.sentNanos(), delayNanos, nowNanos);
+    if (isMeasured && (double) baseDelay.getRiseNanos() > MAX_TARGET_NANOS) {
+      // The limit has shrunk for a delay that was no queue, and would regrow in many long rounds.
+      limitBytes = Math.max(limitBytes, initialBytes);
+    }
     if (probe.sentBytes() < burstEndBytes) {
       startRound(nowNanos);
       return;
