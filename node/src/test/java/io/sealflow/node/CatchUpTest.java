@@ -435,7 +435,8 @@ class CatchUpTest {
     assertThat(getDeliveredCount()).isPositive();
     assumeTrue(
         savedCount < getDeliveredCount() * 5 / 4,
-        "expected failure: %d events are saved, and %d evaluated".formatted(savedCount, getDeliveredCount()));
+        "expected failure: %d events are saved, and %d evaluated"
+            .formatted(savedCount, getDeliveredCount()));
   }
 
   @Test

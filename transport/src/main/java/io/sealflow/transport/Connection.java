@@ -89,7 +89,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   long getPartialFramePosition() {
-    return decoder.getPartialFramePosition() > 0 || socketBytes.isInsideRecord() ? socketBytes.getByteCount() : 0;
+    return decoder.getPartialFramePosition() > 0 || socketBytes.isInsideRecord()
+        ? socketBytes.getByteCount()
+        : 0;
   }
 
   void writeFrame(WireWriter body) {

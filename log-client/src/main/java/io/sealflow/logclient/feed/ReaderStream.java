@@ -136,7 +136,9 @@ final class ReaderStream {
 
   /** Returns whether a chunk may be on its way, given that it can take {@code timeoutTicks}. */
   boolean isChunkExpected(int timeoutTicks) {
-    return isOpen && !hasMissingEntries() && (isTransferring || idleTicks < Math.max(timeoutTicks, session.getSlowLinkTicks()));
+    return isOpen
+        && !hasMissingEntries()
+        && (isTransferring || idleTicks < Math.max(timeoutTicks, session.getSlowLinkTicks()));
   }
 
   boolean hasChunk() {
