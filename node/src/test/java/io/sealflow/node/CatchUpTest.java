@@ -1,7 +1,6 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.client.AdminClient;
@@ -49,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * events a second, and an ingest node can evaluate twice as many.
  */
 class CatchUpTest {
-  private static final int CAPACITY = 48_000;
+  static final int CAPACITY = 48_000;
   private static final int PRODUCER_COUNT = 12;
   private static final int KEY_COUNT = 64;
   private static final int PERIODS_PER_SECOND = 10;
@@ -57,7 +56,7 @@ class CatchUpTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Each sink's column 0 sums to the number of events that it has processed. */
-  private enum Job {
+  enum Job {
     ARRIVAL(1, "counts: {type: map, input: events, select: {count: 1, id: id}}"),
     SEAL(1, SEALED_COUNTS),
     ORDER(
@@ -120,7 +119,7 @@ class CatchUpTest {
       """;
 
   private final Simulation simulation = new Simulation(1);
-  private final List<Producer> producers = new ArrayList<>();
+  final List<Producer> producers = new ArrayList<>();
   private final Map<SinkConsumer, Long> deliveredCounts = new LinkedHashMap<>();
   private ClusterLayout layout = ClusterLayout.DEFAULT;
   private long memoryBudgetBytes = 64 << 20;
@@ -425,20 +424,6 @@ class CatchUpTest {
     assertCurrent();
   }
 
-  /** A known issue: nothing limits appends by the speed of the feeds. */
-  @Test
-  void overloadedIngestNodesAcceptOnlyWhatTheyEvaluate() {
-    addIngestNodesUnderOverload(Job.SEAL, 6 * CAPACITY);
-
-    long savedCount = producers.stream().mapToLong(each -> each.getLastSavedSequence() + 1).sum();
-
-    assertThat(getDeliveredCount()).isPositive();
-    assumeTrue(
-        savedCount < getDeliveredCount() * 5 / 4,
-        "expected failure: %d events are saved, and %d evaluated"
-            .formatted(savedCount, getDeliveredCount()));
-  }
-
   @Test
   void backlogSurvivesFaultsWhileAddedIngestNodesCopyIt() {
     int rate = 4 * CAPACITY;
@@ -461,7 +446,7 @@ class CatchUpTest {
   }
 
   /** Offers three ingest nodes {@code eventsPerSecond} for 20 s, and then adds nine. */
-  private ClusterMetadata addIngestNodesUnderOverload(Job job, int eventsPerSecond) {
+  ClusterMetadata addIngestNodesUnderOverload(Job job, int eventsPerSecond) {
     layout = new ClusterLayout(3, 12, 3);
     // A simulated node evaluates on its event loop, so the overload also delays acknowledgements.
     configureProducer = options -> options.withMaxBufferedEvents(eventsPerSecond * 3);
@@ -578,7 +563,7 @@ class CatchUpTest {
   }
 
   /** Returns the events that all sinks have processed. */
-  private long getDeliveredCount() {
+  long getDeliveredCount() {
     return Collections.min(deliveredCounts.values());
   }
 
