@@ -136,6 +136,7 @@ class FusedComponentsTest extends PoisonFixture {
     stopFirstComponent();
     sendHour(3);
     sendHour(4);
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("[second] have stopped"));
 
     skipRecord();
     simulation.runFor(Duration.ofSeconds(10));
@@ -210,6 +211,29 @@ class FusedComponentsTest extends PoisonFixture {
     assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("component 'second'"));
     assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
     assertNumbers("first", 29);
+  }
+
+  @Test
+  void deliveredRecordsStayReadableAfterARestartThatFailsOnOneOfThem() {
+    for (long hour = 1; hour <= 2; hour++) {
+      for (long id = 10 * hour; id < 10 * hour + 10; id++) {
+        await(producer.send(List.of(hour * HOUR, id)));
+      }
+      await(producer.seal((hour + 1) * HOUR));
+      await(admin.waitUntilDrained(Duration.ofMinutes(1)));
+    }
+    FAILING_IDS.put("first", POISON_ID);
+    restartWithoutFailures();
+
+    assertThat(getAlarms()).hasSize(3).allMatch(alarm -> alarm.contains("processed it before"));
+    assertNumbers("second", 30);
+    assertNumbers("first", 30);
+    assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+
+    FAILING_IDS.clear();
+    restartWithoutFailures();
+    sendHour(3);
+    assertNumbers("first", 40);
   }
 
   @Test

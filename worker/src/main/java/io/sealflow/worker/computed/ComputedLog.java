@@ -67,6 +67,13 @@ final class ComputedLog implements OutputLog {
   private boolean isComplete;
   private boolean hasRecovered;
   private boolean isStopped;
+  private boolean hasDiverged;
+
+  /** The end of the journal's entries at a sync after the stop, or 0. */
+  private long syncedStoredOffset;
+
+  /** See {@link #compareStoredEntries}. */
+  private long agreedStoredOffset;
 
   /** Whether all peers had voted recently, and none was ahead, at the last tick. */
   private boolean hasReachedPeers;
@@ -195,6 +202,11 @@ final class ComputedLog implements OutputLog {
     return committedOffset;
   }
 
+  /** Readers may also have the entries that {@link #compareStoredEntries} has found committed. */
+  long getReadableOffset() {
+    return Math.max(committedOffset, agreedStoredOffset);
+  }
+
   @Override
   public OutputPosition getPosition() {
     return end;
@@ -301,7 +313,32 @@ final class ComputedLog implements OutputLog {
         journal.getEndOffset(log),
         isStopped,
         owner.getVoteHistory(log),
-        decisionCount);
+        decisionCount,
+        offersStoredEntries() ? journal.getTag(log, syncedStoredOffset - 1, 0) : 0);
+  }
+
+  private boolean isStoppedInReplay() {
+    return isStopped && isComplete && !hasDiverged && isRecomputing();
+  }
+
+  private boolean offersStoredEntries() {
+    return isStoppedInReplay() && syncedStoredOffset == journal.getEndOffset(log);
+  }
+
+  /**
+   * Two replicas that have stopped in their replay cannot compute their later entries again, but
+   * never replace them either. Those that both hold durably with one hash are therefore committed.
+   */
+  private void compareStoredEntries(Vote vote) {
+    long offset = vote.storedOffset();
+    if (offersStoredEntries()
+        && vote.storedHash() != 0
+        && vote.decisionCount() == decisionCount
+        && offset > getReadableOffset()
+        && journal.getTag(log, offset - 1, 0) == vote.storedHash()) {
+      agreedStoredOffset = offset;
+      owner.recordCommit(log);
+    }
   }
 
   /** The peer may have lost the entries for which it has voted, and cannot learn of these votes. */
@@ -326,6 +363,7 @@ final class ComputedLog implements OutputLog {
     if (votes != null && isSentAfterStart) {
       votes.recordCommittedOffset(vote.committedOffset());
       votes.recordStoredOffset(vote);
+      compareStoredEntries(vote);
     }
     if (votes == null || isStopped) {
       return;
@@ -358,6 +396,10 @@ final class ComputedLog implements OutputLog {
       journal.dropPrefix(log, truncationOffset);
     }
     repair.onTick(committedOffset);
+    if (isStoppedInReplay() && !offersStoredEntries()) {
+      long storedOffset = journal.getEndOffset(log);
+      journal.sync(() -> syncedStoredOffset = storedOffset);
+    }
     if (!isComplete && repair.findMissingOffset(start.offset()) == start.offset()) {
       journal.sync(
           () -> {
@@ -452,6 +494,7 @@ final class ComputedLog implements OutputLog {
   }
 
   private void reportDivergence(String detail) {
+    hasDiverged = true;
     stop();
     context.listener().onDiverged(log, detail);
   }

@@ -5,6 +5,7 @@ import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.worker.shard.OutputPosition;
 import java.util.List;
 
@@ -16,6 +17,8 @@ public final class ComputedLogMessages implements MessageCatalog {
    * @param storedOffset the end of its entries, those from before its restart included
    * @param isStopped whether the sender has stopped; its vote then only reveals a mismatch
    * @param decisionCount the poison decisions under which the sender computes the log
+   * @param storedHash if the sender has stopped before it has computed its stored entries again,
+   *     and those are durable, their running hash; otherwise 0
    */
   public record Vote(
       LogId log,
@@ -24,7 +27,8 @@ public final class ComputedLogMessages implements MessageCatalog {
       long storedOffset,
       boolean isStopped,
       VoteHistory history,
-      int decisionCount) {}
+      int decisionCount,
+      @SinceRevision(value = 5, isOptional = true) long storedHash) {}
 
   /** An entry with the running hash that includes it. */
   public record HashedEntry(long hash, LogEntry entry) {}

@@ -135,7 +135,7 @@ public final class ComputedLogs implements CommittedLogs {
   @Override
   public long getCommittedOffset(LogId log) {
     ComputedLog computed = logs.get(log);
-    return computed == null ? 0 : computed.getCommittedOffset();
+    return computed == null ? 0 : computed.getReadableOffset();
   }
 
   @Override

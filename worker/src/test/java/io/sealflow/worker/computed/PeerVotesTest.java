@@ -40,6 +40,7 @@ class PeerVotesTest {
             storedOffset,
             isStopped,
             VoteHistory.COMPLETE,
+            0,
             0));
   }
 }
