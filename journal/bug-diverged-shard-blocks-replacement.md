@@ -21,6 +21,9 @@ An earlier reading had rejected this because the ends lack the checksum of their
 
 **Failed first.** With a changed jar, the client tried to correct the shard and waited for its backlog. `BarrierReporter` compared reports by their encoding at level 4, which threw for the new field.
 
+**The fix lost events.** An independent test of it kept a keyed sink of a `union` of the diverged component and a healthy source. The stage that orders such a sink has no component, so nothing refused its abandonment,
+and the sink lacked the 15 to 25 healthy records that were in flight. Such a sink must now be removed or renamed too. Draining only the healthy feeds of that stage was not built.
+
 **Cost.** The abandoned components, also those fused with the diverged one, lose their state and never process the input before the barrier. A corrected component needs another name, or a second replacement.
 The end can omit a delivered entry only if two replicas agreed on it by chance, one of them lost its disk, and the other never learnt of the commit or restarted since.
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -108,6 +109,29 @@ class DivergedShardTest extends PoisonFixture {
     assertThat(getAlarms()).isEmpty();
     assertThat(readColumn("counts", "id")).containsAll(createIds(0, 10));
     assertThat(readColumn("recounts", "id")).hasSameElementsAs(createIds(30, 40));
+  }
+
+  @Test
+  void refusesToKeepASinkWhoseOtherRecordsPassThroughAnAbandonedStage() {
+    String components =
+        """
+          computed: {type: map, input: subject.out, select: {id: id}}
+          copied: {type: map, input: events, select: {id: id}}
+          merged: {type: union, inputs: [computed, copied]}
+        """;
+    String keyedSink = "{stream: merged, key: [id]}";
+    pipelineTemplate = PIPELINE.replace("sinks: [", components + "sinks: [" + keyedSink + ", ");
+    divergeShard(Placement.NONE);
+
+    pipelineTemplate = pipelineTemplate.replace(keyedSink, "merged");
+    assertThatThrownBy(() -> renameSubject(Placement.NONE, "merged", "computed"))
+        .hasMessageContaining("Remove or rename [merged]");
+
+    pipelineTemplate = pipelineTemplate.replace("merged", "remerged");
+    renameSubject(Placement.NONE, "merged", "remerged", "computed");
+    sendHour(3);
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("remerged", "id")).hasSameElementsAs(createIds(30, 40)).hasSize(20);
   }
 
   @ParameterizedTest

@@ -9,10 +9,12 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.topology.Feed;
+import io.sealflow.protocol.topology.Sink;
 import io.sealflow.protocol.topology.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Selects the stages that a replacement ends without a barrier: those with a diverged shard, and
@@ -25,10 +27,14 @@ final class AbandonedStages {
    * Returns the stages in ascending order.
    *
    * @throws ControlException if one of their components is among {@code newComponents}, because it
-   *     would lose its state and skip input
+   *     would lose its state and skip input, or if a sink of {@code newSinks} would lose records
+   *     that no abandoned component has computed
    */
   static List<Integer> selectStages(
-      ClusterMetadata metadata, ShardReports reports, Set<String> newComponents) {
+      ClusterMetadata metadata,
+      ShardReports reports,
+      Set<String> newComponents,
+      List<Sink> newSinks) {
     Topology topology = metadata.getVersions().topology();
     List<ShardPlacement> divergedShards =
         metadata.getActivePlacements().stream()
@@ -36,19 +42,42 @@ final class AbandonedStages {
             .toList();
     Set<Integer> stages = new TreeSet<>();
     divergedShards.forEach(placement -> addWithReaders(topology, placement.stage(), stages));
-    List<String> keptComponents =
+    Stream<String> keptComponents =
         stages.stream()
             .flatMap(stage -> topology.stages().get(stage).components().stream())
-            .filter(newComponents::contains)
-            .toList();
-    if (!keptComponents.isEmpty()) {
+            .filter(newComponents::contains);
+    Stream<String> keptSinks =
+        topology.sinks().stream()
+            .filter(sink -> hasUnaffectedRecords(topology, sink, stages))
+            .map(Sink::name)
+            .filter(name -> newSinks.stream().map(Sink::name).anyMatch(name::equals));
+    List<String> keptNames = Stream.concat(keptComponents, keptSinks).distinct().toList();
+    if (!keptNames.isEmpty()) {
       throw new ControlException(
           Code.CONFLICT,
           "the output of %s is not deterministic, so its components and those behind it cannot continue. Remove or rename %s, which discards their state and their undelivered output"
               .formatted(
-                  BarrierDrain.describeShard(topology, divergedShards.getFirst()), keptComponents));
+                  BarrierDrain.describeShard(topology, divergedShards.getFirst()), keptNames));
     }
     return List.copyOf(stages);
+  }
+
+  /** Returns whether one of {@code abandonedStages} copies other stages' records to the sink. */
+  private static boolean hasUnaffectedRecords(
+      Topology topology, Sink sink, Set<Integer> abandonedStages) {
+    return !sink.name().equals(Sink.ERRORS)
+        && sink.outputs().stream()
+            .map(output -> topology.outputs().get(output).stage())
+            .filter(abandonedStages::contains)
+            .map(topology.stages()::get)
+            .filter(stage -> stage.components().isEmpty())
+            .flatMap(stage -> stage.feeds().stream())
+            .map(feed -> topology.feeds().get(feed).origin())
+            .anyMatch(
+                origin ->
+                    origin.kind() != LogGroup.Kind.OUTPUT
+                        || !abandonedStages.contains(
+                            topology.outputs().get(origin.index()).stage()));
   }
 
   private static long countDivergedReplicas(ShardReports reports, ShardPlacement placement) {

@@ -249,7 +249,8 @@ public final class ReplacementService {
       throw new ControlException(Code.INVALID_REQUEST, String.valueOf(refusal.getMessage()));
     }
     List<Integer> abandonedStages =
-        AbandonedStages.selectStages(metadata, shardReports, request.components().keySet());
+        AbandonedStages.selectStages(
+            metadata, shardReports, request.components().keySet(), planned.topology().sinks());
     requireRunningShards(abandonedStages);
     requireNoWriterOfRemovedSources(next.version(), transaction);
     requireRecordsOfNewTables(request.components(), transaction);
