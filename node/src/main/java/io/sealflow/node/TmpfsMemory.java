@@ -80,6 +80,11 @@ final class TmpfsMemory implements MachineMemory {
   }
 
   private FileChannel openFile() throws IOException {
+    // A disk could be rolled back with the journal, and its old slots would then vouch for it.
+    String type = Files.getFileStore(path.resolveSibling(".")).type();
+    if (!type.equals("tmpfs")) {
+      throw new IOException("the file system is " + type + ", not tmpfs");
+    }
     FileChannel file =
         FileChannel.open(
             path,
