@@ -88,6 +88,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Fewer packets and shorter waits for an acknowledgement](deferred-replica.md)
 - [The fixed costs of an entry and of a batch](append-cost.md)
 - [The send window](send-window.md)
+- [The vote memory](vote-memory.md)
 
 ## Controllers and seals
 
@@ -151,6 +152,8 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Accounting for all writers of a disk](disk-claims.md)
 - [What one call of an engine may add to the heap](state-growth.md)
 - [Bytes and syncs on the disk](disk-writes.md)
+- [Waits for disk space that remain](full-disk-waits.md)
+- [Compaction on a short disk](short-disk-compaction.md)
 
 ## Custom components
 
@@ -181,6 +184,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Start-up cost of a node](node-start-up.md)
 - [Generating and verifying the benchmark load](benchmark-generator.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [What each change of speed gains](gains-by-change.md)
 
 ## Testing and documents
 
@@ -280,13 +284,15 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
 - [The deployment of a corrected jar waited for held events](bug-correction-awaits-held-events.md)
 - [Three more ways for one record or jar to end all workers](bug-custom-code-ends-workers.md)
+- [Delivered output became unreadable behind a poison record](bug-delivered-output-behind-stop.md)
 - [Ordinary Java passed `verify`, and differed between threads or processes](bug-differences-between-processes.md)
-- [Diverged replicas block every replacement](bug-diverged-shard-blocks-replacement.md)
+- [Diverged replicas blocked every replacement](bug-diverged-shard-blocks-replacement.md)
 - [Failing callbacks blocked all workers](bug-failing-callbacks-block-workers.md)
 - [A poison record that never succeeded counts as processed](bug-false-processed-record.md)
 - [The size limit of the object rollback made a fold's replicas diverge](bug-fold-object-rollback.md)
 - [A poison record stopped the components fused into its stage](bug-fused-component-stops.md)
 - [A stored HashMap iterates in another order after an undo](bug-hash-map-order-after-undo.md)
+- [A codec that looped blocked all workers](bug-looping-codec.md)
 - [Jackson ignored `@JsonIgnore` if the jars held only its annotations](bug-mixed-libraries.md)
 - [A backtracking match through a predicate or a method reference ended all workers](bug-regex-predicate.md)
 - [An outage of an input left a waiting poison record without a remedy](bug-replay-timeout-merges-frontiers.md)
@@ -323,8 +329,11 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A checkpoint vouched for a corrupt spill file](bug-corrupt-spill-file-copied.md)
 - [A damaged `identity` file stopped its node](bug-damaged-identity.md)
 - [A disk from before the retained timelines was accepted unchecked](bug-deleted-timelines.md)
+- [A delayed fetch reply put entries of a lost history into a restored log](bug-fetch-reply-of-lost-history.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A window closed before a joiner could resend](bug-joiners-after-restore.md)
+- [An export could not continue after a restore](bug-kafka-export-after-restore.md)
+- [A restored import saved a record that it had found late](bug-kafka-late-record-after-restore.md)
 - [`produce` saved files again under another locale](bug-locale-fingerprint.md)
 - [Lookups and consumers judged cursors differently](bug-lookup-cursors-after-restore.md)
 - [After an upgrade, the retry of a saved event got `INVALID_EVENT`](bug-malformed-retry-of-saved-event.md)
@@ -339,6 +348,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Copies of different times made workers skip new events](bug-skewed-backups.md)
 - [After an upgrade from 0.3.0, shards stopped on the seal steps of a Raft snapshot](bug-snapshot-steps.md)
 - [Backups were confirmed into an unmounted directory](bug-unmounted-archive.md)
+- [Damage to state files that nobody read stayed undetected](bug-unread-state-files.md)
 - [One unreadable block ended its node at every start](bug-unreadable-block.md)
 - [A rolling upgrade from 0.4.0 changed the default time zone of a deployed jar](bug-upgrade-changes-process-defaults.md)
 - [The automatic upgrade ignored corrections that change no wait and no order](bug-upgrade-compares-only-timing.md)
@@ -365,6 +375,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 
 - [An added `avg` used a kept sum](bug-added-average.md)
 - [The table of an added sink claimed the time before it](bug-added-table-claims-earlier-time.md)
+- [A checkpoint that freed obsolete files replaced the settled one at a barrier](bug-barrier-checkpoint-loses-settlement.md)
 - [A barrier right after a restart missed acknowledged events](bug-barrier-misses-log-tail.md)
 - [A built table returned superseded records](bug-built-table-superseded-record.md)
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
@@ -433,6 +444,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Names that repeat their only HTTP request held every window open](bug-retried-http-requests.md)
 - [An added field turned unchanged retries into conflicts](bug-retry-after-added-field.md)
 - [Retries were judged by the source's present definition](bug-retry-after-changed-source.md)
+- [Retries of events that 0.4.0 had saved were conflicts](bug-retry-after-upgrade.md)
 - [Names that send one HTTP request hold every window open](bug-single-http-requests.md)
 - [A gateway parsed a body with an outdated source](bug-stale-gateway-schema.md)
 - [A gateway's open session dropped a field that a replacement had added](bug-stale-gateway-session.md)
@@ -524,6 +536,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Producers that ran ahead took the space that the others needed to seal](bug-leading-producers-fill-disk.md)
 - [A merge of many spill files exhausted the heap](bug-merge-of-many-runs.md)
 - [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
+- [The state of one key ended all workers](bug-oversized-key.md)
 - [A paused replica never installed its checkpoint](bug-paused-replica-never-commits.md)
 - [A recovery filled a disk, and the server could not start again](bug-recovery-copies-into-full-disk.md)
 - [Each restart used up one file of the disk budget](bug-restarts-fill-journal.md)
@@ -537,6 +550,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [After sparse events, each step scanned all open state](bug-sparse-times.md)
 - [A checkpoint omitted the newest spilled output](bug-spilled-output-tail.md)
 - [A shard stayed stopped after a temporarily full disk](bug-stop-after-full-disk.md)
+- [Subscriptions and shards could exhaust every heap](bug-subscriptions-exhaust-heaps.md)
 - [The timer queue grew with the input](bug-timer-queue-memory.md)
 - [Timers that were due in one step loaded all their partitions](bug-timers-of-stored-objects.md)
 - [A key with the event time exhausted all workers' heaps](bug-timestamp-key.md)
@@ -545,6 +559,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [All windows before a step had to fit the heap at once](bug-unbounded-input-before-step.md)
 - [Unmatched rows of many shards ended all workers](bug-unmatched-rows-of-many-shards.md)
 - [Output that needs no seal stopped at half of the disk](bug-unsealed-output-stops-at-half-disk.md)
+- [An upgrade from 0.4.0 filled a disk below 2 GiB](bug-upgrade-fills-short-disk.md)
 - [A shard waited for a seal that could not come](bug-window-limit-deadlock.md)
 - [Window state was counted by objects, not by bytes](bug-window-state-estimate.md)
 
@@ -555,6 +570,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An automatic seal beyond `max_seal_lead` ended the session](bug-automatic-seal-ends-session.md)
 - [Copies of the sealed keys exhausted heaps](bug-copies-of-sealed-keys.md)
 - [An expired producer blocks the key seals of the others](bug-expired-producer-key-seals.md)
+- [A producer that had sealed everything still held windows open](bug-finished-producer-expires.md)
 - [A source whose clock was ahead never sealed](bug-future-event-times.md)
 - [Each key-range seal scanned all panes of a sliding aggregate](bug-key-range-rescan.md)
 - [Producers that seal keys in different orders block each other](bug-key-seal-deadlock.md)
@@ -572,6 +588,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Open sessions kept a replaced `max_seal_lead`](bug-stale-seal-lead.md)
 - [A session rounds seals by the window of its opening](bug-stale-seal-window.md)
 - [Steps starved an operator's seal](bug-starved-operator-seal.md)
+- [An election left the member of a rejected request](bug-withdrawal-after-election.md)
 
 ### Controllers, logs and workers
 
@@ -624,6 +641,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A slow writer was not replaced while its standbys followed it](bug-slow-leading-writer.md)
 - [A producer on a slow link counted as silent, and timed out while it progressed](bug-slow-producer-link.md)
 - [Moves of slow replicas scrambled a wide cluster](bug-slow-replica-move-storm.md)
+- [A node behind a slow link never finished its metadata snapshot](bug-snapshot-on-slow-link.md)
 - [The status used the cluster file of the leader's start](bug-stale-cluster-file.md)
 - [A leader with a stalled disk stopped all seal steps](bug-stalled-leader-disk.md)
 - [`cluster stop` signalled an unrelated process](bug-stop-in-other-namespace.md)
