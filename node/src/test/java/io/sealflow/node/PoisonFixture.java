@@ -125,9 +125,13 @@ abstract class PoisonFixture {
     return id == POISON_ID || id == 250 || id == 251;
   }
 
+  AssembledCluster createCluster() {
+    return new AssembledCluster(simulation, nodes);
+  }
+
   void deployPipeline(Placement placement, int failureCount, long seed, int release) {
     simulation = new Simulation(seed);
-    cluster = new AssembledCluster(simulation, nodes);
+    cluster = createCluster();
     client = cluster.connect(simulation.addClient());
     admin = client.getAdminClient();
     REMAINING_FAILURES.set(failureCount);

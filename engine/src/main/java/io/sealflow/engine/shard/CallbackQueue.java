@@ -1,6 +1,7 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.custom.SliceTimer;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.StateCache;
@@ -9,12 +10,16 @@ import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.StageEngine;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 
 /**
- * Bounds the bytes that one call of an engine decodes to undo failed callbacks, and in mode ARRIVAL
+ * Bounds the time of the callbacks in one call of an engine, the bytes that it decodes to undo failed ones, and in mode ARRIVAL
  * the bytes that it emits. Beyond that, the rows of custom components wait here, in order, for a
  * later call. So do the rows of any component whose state can neither grow nor be evicted.
  *
@@ -46,10 +51,18 @@ final class CallbackQueue {
     }
   }
 
+  /** The rows of a part that the end of a slice has left, and the argument of {@link #invokeCallbacks}. */
+  private record Remainder(Rows rows, ToIntFunction<Rows> callbacks) {}
+
   private final StateCache cache;
   private final ScratchStore store;
   private final PrefetchQueue prefetchQueue;
   private final Queue<Entry> entries = new ArrayDeque<>();
+
+  /** These precede {@link #entries}. */
+  private final Deque<Remainder> remainders = new ArrayDeque<>();
+
+  private final List<SliceTimer> sliceTimers = new ArrayList<>();
   private boolean isEnabled;
   private int maxPartRowCount = Integer.MAX_VALUE;
   private long sliceEmittedBytes;
@@ -74,8 +87,13 @@ final class CallbackQueue {
     };
   }
 
-  /** Lets rows wait from now on. Those of a restore are applied at once. */
+  void addSliceTimer(SliceTimer timer) {
+    sliceTimers.add(timer);
+  }
+
+  /** Begins a slice, and lets rows wait from now on. Those of a restore are applied at once. */
   void enableQueueing() {
+    sliceTimers.forEach(SliceTimer::beginSlice);
     prefetchQueue.setEnabled(true);
     isEnabled = true;
   }
@@ -92,15 +110,41 @@ final class CallbackQueue {
     }
   }
 
+  /**
+   * Passes {@code rows}, which a {@link Target} is applying, to {@code callbacks}. That returns how
+   * many it has applied, and gets the others in later slices, before any other queued row.
+   */
+  void invokeCallbacks(Rows rows, ToIntFunction<Rows> callbacks) {
+    int position = remainders.isEmpty() ? callbacks.applyAsInt(rows) : 0;
+    if (position < rows.getRowCount()) {
+      remainders.add(new Remainder(copyRows(rows, position), callbacks));
+    }
+  }
+
+  /** Returns true if no remainder is left. */
+  private boolean applyRemainders() {
+    for (Remainder first; (first = remainders.poll()) != null; ) {
+      int position = first.callbacks.applyAsInt(first.rows);
+      if (position < first.rows.getRowCount()) {
+        remainders.addFirst(new Remainder(copyRows(first.rows, position), first.callbacks));
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Applies a slice of the queued rows; returns true if none remains. */
   boolean applySlice() {
     sliceEmittedBytes = 0;
     cache.beginSlice();
-    if (!prefetchQueue.applySlice()) {
+    if (isEnabled) {
+      sliceTimers.forEach(SliceTimer::beginSlice);
+    }
+    if (!applyRemainders() || !prefetchQueue.applySlice()) {
       return false;
     }
     if (entries.isEmpty()) {
-      return true;
+      return remainders.isEmpty();
     }
     cache.evictExcess();
     cache.beginSlice();
@@ -111,7 +155,7 @@ final class CallbackQueue {
         return false;
       }
     }
-    return true;
+    return remainders.isEmpty();
   }
 
   PrefetchQueue getPrefetchQueue() {
@@ -134,7 +178,7 @@ final class CallbackQueue {
   /** Returns the index of the first row that has to wait. */
   private int applyParts(Rows rows, int start, Target target) {
     int position = start;
-    while (position < rows.getRowCount() && !cache.isGrowthBlocked()) {
+    while (position < rows.getRowCount() && remainders.isEmpty() && !cache.isGrowthBlocked()) {
       int rowCount = Math.min(target.maxRowCount.getAsInt(), rows.getRowCount() - position);
       if (target.hasCallbacks) {
         if (store.getDecodedBytes() >= decodedBytesLimit

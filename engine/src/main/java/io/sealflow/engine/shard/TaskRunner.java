@@ -152,6 +152,9 @@ final class TaskRunner {
                 .map(NamedTable::table)
                 .toList();
 
+    if (operator instanceof CustomOperator custom) {
+      callbackQueue.addSliceTimer(custom.getSliceTimer());
+    }
     addDeferredRecords(context.callbackPolicy().filter());
   }
 
@@ -349,10 +352,27 @@ final class TaskRunner {
       outputs.writeOutput(
           orderOutput, RecordedOrder.createRows(component, input.index(), rows.toBatch()));
     }
-    isApplyingWrites = input.handling() == Task.Handling.SORT;
     DeferredRecords deferred = deferredRecords.get(input.index());
-    operator.process(input.index(), deferred == null ? rows : deferred.admitRows(rows));
+    Rows admitted = deferred == null ? rows : deferred.admitRows(rows);
+    if (operator instanceof CustomOperator) {
+      callbackQueue.invokeCallbacks(
+          admitted, versionColumn.bindVersion(input, operator, rest -> applyPrefix(input, rest)));
+    } else {
+      applyPrefix(input, admitted);
+    }
+  }
+
+  /** Returns the count of applied rows. Only a custom component can stop early. */
+  private int applyPrefix(Task.Input input, Rows rows) {
+    isApplyingWrites = input.handling() == Task.Handling.SORT;
+    int appliedCount = rows.getRowCount();
+    if (operator instanceof CustomOperator custom) {
+      appliedCount = custom.processPrefix(input.index(), rows);
+    } else {
+      operator.process(input.index(), rows);
+    }
     isApplyingWrites = false;
+    return appliedCount;
   }
 
   void emitRows(String stream, Batch rows) {

@@ -10,6 +10,7 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.plan.Task;
 import io.sealflow.protocol.batch.Batch;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Removes the {@link RecordVersions version} from the input of one task, and gives its output the
@@ -62,6 +63,28 @@ final class VersionColumn {
     }
     version = versions.current();
     operator.selectVersion(version);
+  }
+
+  /** Returns {@code function} such that it has the version of the current run at any later time. */
+  ToIntFunction<Rows> bindVersion(Task.Input input, StatefulOperator operator, ToIntFunction<Rows> function) {
+    if (!isInputVersioned(input)) {
+      return function;
+    }
+    long runVersion = version;
+    return rows -> {
+      long previousVersion = version;
+      selectVersion(operator, runVersion);
+      int result = function.applyAsInt(rows);
+      selectVersion(operator, previousVersion);
+      return result;
+    };
+  }
+
+  private void selectVersion(StatefulOperator operator, long newVersion) {
+    if (newVersion != version) {
+      version = newVersion;
+      operator.selectVersion(newVersion);
+    }
   }
 
   boolean hasEarlierVersion() {

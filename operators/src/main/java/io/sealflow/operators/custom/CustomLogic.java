@@ -52,6 +52,7 @@ final class CustomLogic implements OperatorLogic {
   private final Versioned<Supplier<Component>> instances;
   private final Invocation invocation;
   private final CallbackGuard guard;
+  private final SliceTimer sliceTimer;
   private final Consumer<Throwable> failureListener;
   private final boolean[] isWriter;
   private final StateLayout.Flag hasState;
@@ -82,6 +83,7 @@ final class CustomLogic implements OperatorLogic {
     this.context = context;
     this.binding = binding;
     this.failureListener = failureListener;
+    sliceTimer = new SliceTimer(policy.clock());
     component = binding.instance;
     invocation = binding.invocation;
     this.instances = instances;
@@ -116,7 +118,7 @@ final class CustomLogic implements OperatorLogic {
     SharedTable sharedTable = context.getOptions().sharedTable();
     table =
         sharedTable == null || !sharedTable.hasTable()
-            ? context.createTable(binding.layout, hasFinalPath ? this::closePartitions : null)
+            ? context.createTable(binding.layout, hasFinalPath ? new CloseCallbacks() : null)
             : sharedTable.getTable();
     isBorrower = sharedTable != null && sharedTable.hasTable();
     sharing = sharedTable == null ? new SharedTable() : sharedTable;
@@ -184,6 +186,20 @@ final class CustomLogic implements OperatorLogic {
 
   @Override
   public void processChunk(int input, Rows rows) {
+    applyRows(input, rows, false);
+  }
+
+  @Override
+  public int processPrefix(int input, Rows rows) {
+    return applyRows(input, rows, true);
+  }
+
+  SliceTimer getSliceTimer() {
+    return sliceTimer;
+  }
+
+  /** Returns the count of applied rows: all, unless {@code mayStop} and the slice has expired. */
+  private int applyRows(int input, Rows rows, boolean mayStop) {
     Rows keys = context.getGate().getKeys(input, rows);
     Slots slots = isWriter[input] ? table.findOrInsert(keys.toBatch()) : table.find(keys.toBatch());
     state.bindSlots(slots);
@@ -191,20 +207,25 @@ final class CustomLogic implements OperatorLogic {
     invocation.input = input;
     invocation.record.bindRows(input, rows);
     invocation.key.bindRows(ComponentBinding.KEY_INPUT, keys);
+    int appliedCount;
     if (time.isEnabled()) {
-      processTimedRows(rows, slots);
+      appliedCount = processTimedRows(rows, slots, mayStop);
     } else {
       invocation.callback = Invocation.Callback.RECORD;
-      invokeCallbacks(
+      appliedCount = invokeCallbacks(
           slots.getCount(),
           isWriter[input],
+          mayStop,
           failures -> context.reportFailures(input, rows, failures));
     }
-    removeEmptyPartitions(slots);
+    if (state.mayHaveEmptyPartitions() || appliedCount < slots.getCount()) {
+      removeEmptyPartitions(slots);
+    }
     flushOutputs(false);
     if (binding.hasTimers() && time.clearObsoleteQueue(table.getPartitionCount())) {
       table.visitPartitions(this::enqueueTimers);
     }
+    return appliedCount;
   }
 
   @Override
@@ -215,7 +236,7 @@ final class CustomLogic implements OperatorLogic {
         return continueSweep(timeMillis);
       }
       processQueueEntry(entry, timeMillis == Long.MAX_VALUE);
-      if (table.isSliceFull()) {
+      if (table.isSliceFull() || sliceTimer.isExpired()) {
         break;
       }
     }
@@ -240,7 +261,9 @@ final class CustomLogic implements OperatorLogic {
     if (!isDue || !isEndOfStream || time.hasChainLimit()) {
       time.enqueueTimer(state, invocation.key.getRows(), 0);
     }
-    removeEmptyPartitions(slots);
+    if (state.mayHaveEmptyPartitions()) {
+      removeEmptyPartitions(slots);
+    }
     flushOutputs(false);
   }
 
@@ -311,7 +334,7 @@ final class CustomLogic implements OperatorLogic {
    * Rows are in time order within a partition, but key ranges may run ahead of each other. So a
    * record fires only the timers of its own partition.
    */
-  private void processTimedRows(Rows rows, Slots slots) {
+  private int processTimedRows(Rows rows, Slots slots, boolean mayStop) {
     int input = invocation.input;
     String timeField = context.getSignature().orderBy().getFirst().field();
     Column times =
@@ -320,6 +343,9 @@ final class CustomLogic implements OperatorLogic {
     boolean isWritable = isWriter[input];
     invocation.callback = Invocation.Callback.RECORD;
     for (int row = 0; row < slots.getCount(); row++) {
+      if (mayStop && sliceTimer.isExpired()) {
+        return row;
+      }
       long timeMillis = times.isNull(row) ? Long.MIN_VALUE : times.values()[row];
       invocation.row = row;
 
@@ -342,6 +368,7 @@ final class CustomLogic implements OperatorLogic {
         time.enqueueTimer(state, invocation.key.getRows(), row);
       }
     }
+    return slots.getCount();
   }
 
   /** The output gets the same record version as if {@link #advanceTime} had fired the timer. */
@@ -391,20 +418,35 @@ final class CustomLogic implements OperatorLogic {
     return isExpired;
   }
 
-  private void closePartitions(Slots slots, Batch keys) {
+  private final class CloseCallbacks implements PartitionCloser.Finisher {
+    @Override
+    public void finishPartitions(Slots slots, Batch keys) {
+      closePartitions(slots, keys, false);
+    }
+
+    @Override
+    public int finishPrefix(Slots slots, Batch keys) {
+      return closePartitions(slots, keys, true);
+    }
+  }
+
+  private int closePartitions(Slots slots, Batch keys, boolean mayStop) {
     invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(keys));
     invocation.callback = Invocation.Callback.CLOSE;
     state.bindSlots(slots);
     state.prefetchState();
-    invokeCallbacks(
-        keys.rowCount(), true, failures -> context.reportPartitionFailures(keys, failures));
+    int closedCount = invokeCallbacks(
+        keys.rowCount(), true, mayStop, failures -> context.reportPartitionFailures(keys, failures));
     flushOutputs(true);
+    return closedCount;
   }
 
-  private void invokeCallbacks(int rowCount, boolean isWritable, Consumer<Failures> reporter) {
+  /** Returns the count of callbacks, as {@link #applyRows} does. */
+  private int invokeCallbacks(int rowCount, boolean isWritable, boolean mayStop, Consumer<Failures> reporter) {
     Failures failures = new Failures(rowCount);
+    int row = 0;
     try {
-      for (int row = 0; row < rowCount; row++) {
+      for (; row < rowCount && !(mayStop && sliceTimer.isExpired()); row++) {
         invocation.row = row;
         state.bindRow(row, isWritable);
         failures.add(row, invokeCallback());
@@ -416,6 +458,7 @@ final class CustomLogic implements OperatorLogic {
       throw exception;
     }
     reporter.accept(failures);
+    return row;
   }
 
   /** Returns the error of the callback, or null if it succeeded. */
@@ -435,11 +478,13 @@ final class CustomLogic implements OperatorLogic {
       guard.endCallback(failure);
       undoCallback(state.hasExposedObject() ? backup : null);
       failureListener.accept(failure);
+      sliceTimer.recordCallback();
       return failure instanceof ViolationException violation
           ? violation.getCode()
           : ErrorCode.COMPONENT_EXCEPTION;
     }
     guard.endCallback(null);
+    sliceTimer.recordCallback();
     if (backup != null && state.hasPageChanges()) {
       // A replay would read later pages than its callbacks did.
       backup.discardSnapshot(state);
@@ -511,7 +556,7 @@ final class CustomLogic implements OperatorLogic {
   }
 
   private void removeEmptyPartitions(Slots slots) {
-    for (int row = 0; state.mayHaveEmptyPartitions() && row < slots.getCount(); row++) {
+    for (int row = 0; row < slots.getCount(); row++) {
       if (!hasState.isSet(slots.getWords(row), slots.getOffset(row))
           && slots.isPresent(row)
           && !sharing.isSlotUsed(slots, row)) {

@@ -17,6 +17,11 @@ public final class CustomOperator extends KeyedOperator {
     this.logic = logic;
   }
 
+  /** Returns the timer that ends {@link #processPrefix}, and the slices of timers and closes. */
+  public SliceTimer getSliceTimer() {
+    return logic.getSliceTimer();
+  }
+
   /** Returns the counts of poison records by hash. A snapshot must keep them. */
   public Map<Long, EqualRecordCounts> getEqualRecordCounts() {
     return Collections.unmodifiableMap(logic.getEqualRecordCounts());

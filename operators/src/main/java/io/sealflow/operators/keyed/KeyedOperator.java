@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,15 +73,39 @@ public class KeyedOperator implements StatefulOperator {
     visitLimitedChunks(readRows, chunk -> logic.processChunk(input, chunk));
   }
 
+  /** As {@link #process}, until the logic stops. Returns the count of applied rows. */
+  public int processPrefix(int input, Rows rows) {
+    context.selectInput(input);
+    int appliedCount =
+        visitLimitedPrefix(
+            rows.retainColumns(readColumns.get(input)), chunk -> logic.processPrefix(input, chunk));
+    sampleKeys(input, rows.slice(0, appliedCount));
+    return appliedCount;
+  }
+
   /** As {@link #visitChunks}, but bounds the growth of each chunk, and evicts between them. */
   private void visitLimitedChunks(Rows rows, Consumer<Rows> consumer) {
+    visitLimitedPrefix(
+        rows,
+        chunk -> {
+          consumer.accept(chunk);
+          return chunk.getRowCount();
+        });
+  }
+
+  /** Returns the count of applied rows, after the first chunk that is applied only in part. */
+  private int visitLimitedPrefix(Rows rows, ToIntFunction<Rows> applyChunk) {
     ArrayArena arena = CHUNK_ARENA.get();
     for (int from = 0, to; from < rows.getRowCount(); from = to) {
       to = Math.min(rows.getRowCount(), from + getLimiter().beginChunk(logic.getCreatedRowBytes()));
       arena.reset();
-      consumer.accept(rows.slice(from, to, arena));
-      getLimiter().endChunk(to - from);
+      int appliedCount = applyChunk.applyAsInt(rows.slice(from, to, arena));
+      getLimiter().endChunk(Math.max(1, appliedCount));
+      if (appliedCount < to - from) {
+        return from + appliedCount;
+      }
     }
+    return rows.getRowCount();
   }
 
   private ChunkLimiter getLimiter() {

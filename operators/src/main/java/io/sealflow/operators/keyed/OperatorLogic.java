@@ -13,6 +13,12 @@ public interface OperatorLogic {
   /** Applies 1 to {@link Slots#CHUNK_ROW_COUNT} rows in order. */
   void processChunk(int input, Rows rows);
 
+  /** As {@link #processChunk}, but may stop after any row. Returns the count of applied rows. */
+  default int processPrefix(int input, Rows rows) {
+    processChunk(input, rows);
+    return rows.getRowCount();
+  }
+
   /** Returns the heap that a row may add to the state besides one partition of each table. */
   default long getCreatedRowBytes() {
     return 0;

@@ -6,10 +6,10 @@ import io.sealflow.protocol.seal.SealMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -27,7 +27,7 @@ public final class PartitionCloser {
   private final @Nullable Finisher finisher;
   private final PartitionSelector selector;
   private final boolean isStateRetained;
-  private final Queue<Runnable> slices = new ArrayDeque<>();
+  private final Deque<Runnable> slices = new ArrayDeque<>();
   private final Iterator<WindowTable> windows;
 
   /** Runs before {@link #slices} until it returns true. */
@@ -50,6 +50,12 @@ public final class PartitionCloser {
    */
   public interface Finisher {
     void finishPartitions(Slots slots, Batch keys);
+
+    /** As {@link #finishPartitions}, but may stop early. Returns the count of finished ones. */
+    default int finishPrefix(Slots slots, Batch keys) {
+      finishPartitions(slots, keys);
+      return keys.rowCount();
+    }
   }
 
   /**
@@ -155,7 +161,7 @@ public final class PartitionCloser {
     slices.add(
         () -> {
           setPinnedWindow(null);
-          repeatedSlice = () -> sorter.visitNextKeys(keys -> finishKeys(window, keys, target));
+          finishSortedKeys(window, sorter, target);
         });
     slices.add(
         () -> {
@@ -175,10 +181,32 @@ public final class PartitionCloser {
     }
   }
 
+  /** Puts the work for the next keys of {@code sorter}, and for all later ones, first. */
+  private void finishSortedKeys(WindowTable window, KeySorter sorter, Finisher target) {
+    slices.addFirst(
+        () -> {
+          List<Batch> batches = new ArrayList<>(1);
+          if (!sorter.visitNextKeys(batches::add)) {
+            finishSortedKeys(window, sorter, target);
+          }
+          batches.forEach(keys -> finishKeys(window, keys, target));
+        });
+  }
+
+  /** If {@code target} stops early, the next slice loads the remaining keys again. */
   private void finishKeys(WindowTable window, Batch keys, Finisher target) {
     int[] slots = Arrays.copyOf(table.find(keys).slots, keys.rowCount());
     window.pinCount++;
-    splitIntoChunks(window, slots).forEach(chunk -> finishSlots(window, chunk, target));
+    int finishedCount = 0;
+    for (int[] chunk : splitIntoChunks(window, slots)) {
+      int count = finishSlots(window, chunk, target);
+      finishedCount += count;
+      if (count < chunk.length) {
+        Batch remainingKeys = keys.slice(finishedCount, keys.rowCount());
+        slices.addFirst(() -> finishKeys(window, remainingKeys, target));
+        break;
+      }
+    }
     window.pinCount--;
   }
 
@@ -297,17 +325,26 @@ public final class PartitionCloser {
 
   private void planChunks(WindowTable window, int[] slots, Finisher target) {
     for (int[] chunk : splitIntoChunks(window, slots)) {
-      slices.add(() -> finishSlots(window, chunk, target));
+      slices.add(() -> finishChunk(window, chunk, target));
     }
   }
 
-  private void finishSlots(WindowTable window, int[] slots, Finisher target) {
+  private void finishChunk(WindowTable window, int[] slots, Finisher target) {
+    int count = finishSlots(window, slots, target);
+    if (count < slots.length) {
+      slices.addFirst(() -> finishChunk(window, Arrays.copyOfRange(slots, count, slots.length), target));
+    }
+  }
+
+  /** Returns how many of the first {@code slots} are finished. */
+  private int finishSlots(WindowTable window, int[] slots, Finisher target) {
     table.getStore().preserveSlots(slots, slots.length);
     Slots finished = new Slots(table.getStore(), slots);
-    target.finishPartitions(finished, table.readKeys(window, slots));
-    for (int row = 0; row < slots.length; row++) {
+    int count = target.finishPrefix(finished, table.readKeys(window, slots));
+    for (int row = 0; row < count; row++) {
       finished.getWords(row)[finished.getOffset(row)] |= StateLayout.FINISHED;
     }
+    return count;
   }
 
   private void removeMatchingPartitions(WindowTable window) {
