@@ -3,10 +3,10 @@ package io.sealflow.operators;
 import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
-import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instance of a built-in with state keyed by the effective gate, or of any custom component.
@@ -107,9 +107,14 @@ public interface StatefulOperator {
     return () -> true;
   }
 
-  /** Returns the keys that have a large share of the latest rows, the largest first. */
-  default List<KeyShare> findHotKeys() {
-    return List.of();
+  /** Returns the key of the first of {@code rows} for the status, or null if there is none. */
+  default @Nullable String formatKey(int input, Rows rows) {
+    return null;
+  }
+
+  /** As {@link #formatKey}, for one of the rows of {@link #mergePartials}. */
+  default @Nullable String formatPartialKey(Rows partials, int row) {
+    return null;
   }
 
   /** Returns the whole state, to be stored, or to be restored into a new operator. */

@@ -54,7 +54,8 @@ final class StageInputs {
 
   private Consumer<Batch> createRoute(Shuffle.Partials partials) {
     Consumer<Batch> records = createRoute(partials.records());
-    Consumer<Batch> merge = runners.get(partials.getTask())::mergePartials;
+    TaskRunner runner = runners.get(partials.getTask());
+    Consumer<Batch> merge = runner.createKeySamplers().createPartialRoute().andThen(runner::mergePartials);
     int recordColumnCount = partials.records().fields().size();
     return rows -> (rows.columns().size() == recordColumnCount ? records : merge).accept(rows);
   }
@@ -72,6 +73,7 @@ final class StageInputs {
       if (!records.isBroadcast()) {
         shardFields.put(runner, records.shardFields());
       }
+      targets.add(runner.createKeySamplers().createRecordRoute(member, layout));
       List<Field> laneFields = LaneKey.findFields(List.of(member));
       if (!input.handling().isBuffered() && runner.isTableShared()) {
         // The owner of a shared table gets its rows through the task that shares it.

@@ -18,6 +18,7 @@ import io.sealflow.operators.Speculation;
 import io.sealflow.operators.StatefulOperator;
 import io.sealflow.operators.custom.CustomOperator;
 import io.sealflow.operators.keyed.Gate;
+import io.sealflow.operators.keyed.KeySampler;
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
@@ -73,6 +74,7 @@ final class TaskRunner {
   private final StatefulOperator operator;
   private final @Nullable HeldErrors heldErrors;
   private final Sharing sharing;
+  private final KeySampler keySampler;
 
   private final Map<Integer, DeferredRecords> deferredRecords = new TreeMap<>();
 
@@ -104,6 +106,7 @@ final class TaskRunner {
     this.orderOutput = orderOutput;
     this.sources = sources;
     component = task.component();
+    keySampler = new KeySampler(context.callbackPolicy().clock());
     versionColumn = new VersionColumn(outputs.getRecordVersions(), component);
     List<String> gate = factory.getGateFields();
     windowFields = gate.stream().filter(field -> isWindow(task, field)).toList();
@@ -485,7 +488,11 @@ final class TaskRunner {
   }
 
   List<KeyShare> findHotKeys() {
-    return operator.findHotKeys();
+    return keySampler.findHotKeys();
+  }
+
+  KeySamplers createKeySamplers() {
+    return new KeySamplers(keySampler, operator, factory);
   }
 
   List<NamedTable> getTables() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -282,6 +283,25 @@ final class AggregateState implements RunningAggregates {
       }
     }
     return fields;
+  }
+
+  /**
+   * Returns the partial column of {@code count(*)}, or else one that counts all non-null values of
+   * an argument. The first of {@link #getPartialFields} is {@code firstColumn}.
+   */
+  OptionalInt findCountColumn(int firstColumn) {
+    OptionalInt found = OptionalInt.empty();
+    int column = firstColumn;
+    for (int index = 0; index < aggregates.size(); index++) {
+      Aggregate aggregate = aggregates.get(index);
+      for (Field field : accumulators.get(index).getPartialFields()) {
+        if (field.name().equals("count") && aggregate.filter() == null && (found.isEmpty() || aggregate.argument() == null)) {
+          found = OptionalInt.of(column);
+        }
+        column++;
+      }
+    }
+    return found;
   }
 
   /** Returns whether {@link #readNegatedPartials} is supported. */

@@ -14,6 +14,7 @@ import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -60,6 +61,11 @@ final class GroupCombiner implements Combiner {
   @Override
   public Schema getPartialSchema() {
     return partialSchema;
+  }
+
+  @Override
+  public OptionalInt findCountColumn() {
+    return aggregates.findCountColumn(gate.fields().size());
   }
 
   @Override

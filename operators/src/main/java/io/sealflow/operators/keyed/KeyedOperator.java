@@ -9,7 +9,6 @@ import io.sealflow.operators.state.ChunkLimiter;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.protocol.batch.ArrayArena;
-import io.sealflow.protocol.engine.KeyShare;
 import io.sealflow.protocol.engine.SlicedIo;
 import java.util.BitSet;
 import java.util.List;
@@ -30,7 +29,6 @@ public class KeyedOperator implements StatefulOperator {
   private final OperatorContext context;
   private final List<BitSet> readColumns;
   private final OperatorLogic logic;
-  private final KeySampler sampler = new KeySampler();
 
   /** Created late, because the owner of a borrowed table may follow this operator. */
   private @Nullable ChunkLimiter limiter;
@@ -61,9 +59,6 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void process(int input, Rows rows) {
     context.selectInput(input);
-    if (!isSpeculative) {
-      sampleKeys(input, rows);
-    }
     Rows readRows = rows.retainColumns(readColumns.get(input));
     if (isSpeculative) {
       // A speculation reads the state between its calls, and its partitions are small.
@@ -76,11 +71,8 @@ public class KeyedOperator implements StatefulOperator {
   /** As {@link #process}, until the logic stops. Returns the count of applied rows. */
   public int processPrefix(int input, Rows rows) {
     context.selectInput(input);
-    int appliedCount =
-        visitLimitedPrefix(
+    return visitLimitedPrefix(
             rows.retainColumns(readColumns.get(input)), chunk -> logic.processPrefix(input, chunk));
-    sampleKeys(input, rows.slice(0, appliedCount));
-    return appliedCount;
   }
 
   /** As {@link #visitChunks}, but bounds the growth of each chunk, and evicts between them. */
@@ -120,10 +112,6 @@ public class KeyedOperator implements StatefulOperator {
     return getLimiter().getMaxRowCount(logic.getCreatedRowBytes());
   }
 
-  private void sampleKeys(int input, Rows rows) {
-    sampler.addRows(rows.getRowCount(), row -> context.getGate().formatKey(input, rows, row));
-  }
-
   @Override
   public boolean requestState(int input, Rows rows) {
     // The logic of a sliding aggregate appends its window fields itself.
@@ -157,15 +145,13 @@ public class KeyedOperator implements StatefulOperator {
   @Override
   public void mergePartials(Rows partials) {
     context.selectInput(0);
-    Gate gate = context.getGate();
-    sampler.addRows(partials.getRowCount(), row -> gate.formatKey(partials, row));
     visitLimitedChunks(partials, logic::mergeChunk);
   }
 
   @Override
   public Speculation getSpeculation() {
     isSpeculative = true;
-    return new SampledSpeculation(logic.getSpeculation(), rows -> sampleKeys(0, rows));
+    return logic.getSpeculation();
   }
 
   @Override
@@ -199,8 +185,13 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   @Override
-  public List<KeyShare> findHotKeys() {
-    return sampler.findHotKeys();
+  public String formatKey(int input, Rows rows) {
+    return context.getGate().formatKey(input, rows, 0);
+  }
+
+  @Override
+  public String formatPartialKey(Rows partials, int row) {
+    return context.getGate().formatKey(partials, row);
   }
 
   @Override
