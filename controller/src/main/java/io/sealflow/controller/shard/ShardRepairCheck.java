@@ -31,7 +31,7 @@ public final class ShardRepairCheck {
   }
 
   /** Returns whether all input after the checkpoint of {@code status} is retained. */
-  static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
+  public static boolean canResume(ClusterMetadata metadata, ShardStatus status) {
 
     if (metadata.getShardState(status.stage(), status.shard()) != PipelineVersion.State.ACTIVE) {
       // The replica only stores its output logs. Reports to the leader omit hasPendingWork.
