@@ -14,7 +14,7 @@ final class ProducerTable {
   private ProducerTable() {}
 
   static void printProducers(PrintWriter output, List<ProducerStatus> producers) {
-    output.printf(ROW_FORMAT, "PRODUCER", "STATE", "SEALED BEFORE", "LAST MARK", "LAST CONTACT");
+    output.printf(ROW_FORMAT, "PRODUCER", "STATE", "SEALED BEFORE", "LAST MARK", "LAST HEARTBEAT");
     for (ProducerStatus producer : producers) {
       output.printf(
           ROW_FORMAT,

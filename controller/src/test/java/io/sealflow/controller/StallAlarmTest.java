@@ -59,7 +59,8 @@ class StallAlarmTest {
     assertThat(getStalls())
         .singleElement()
         .asString()
-        .contains("2 of its 3 producers are silent: '1', '2'", "sealflow producers remove events");
+        .contains(
+            "2 of its 3 producers are silent: '1', '2'", "'sealflow producers remove events 1 2'");
 
     processes.forEach(SimulatedClient::resume);
     cluster.runForSeconds(5);

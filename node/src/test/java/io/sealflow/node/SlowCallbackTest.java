@@ -9,18 +9,18 @@ import io.sealflow.api.LongSlot;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.topology.Bundle;
-import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.Settlement;
 import io.sealflow.protocol.engine.StageEngine;
+import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import io.sealflow.protocol.engine.Settlement;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +90,8 @@ class SlowCallbackTest extends PoisonFixture {
     ORDER(Placement.ORDER.yaml),
     CLOSE(
         "paths: [{from: events, to: out, label: OW, gate: [id, hour], final: true, commutative: true}]"),
-    TIMER("order_by: [time]\n    release: prefix\n    paths: [{from: events, to: out, label: OW, gate: [id]}]");
+    TIMER(
+        "order_by: [time]\n    release: prefix\n    paths: [{from: events, to: out, label: OW, gate: [id]}]");
 
     final String yaml;
 
@@ -112,26 +113,37 @@ class SlowCallbackTest extends PoisonFixture {
 
   @Override
   AssembledCluster createCluster() {
-    return new AssembledCluster(simulation, nodes, WorkerSettings.DEFAULT, JournalSettings.SMALL,
-        node -> bundle -> trackCalls(CompiledPipeline.class, new PipelineCompiler().compile(bundle), node.id()));
+    return new AssembledCluster(
+        simulation,
+        nodes,
+        WorkerSettings.DEFAULT,
+        JournalSettings.SMALL,
+        node ->
+            bundle ->
+                trackCalls(
+                    CompiledPipeline.class, new PipelineCompiler().compile(bundle), node.id()));
   }
 
   /** Returns {@code target} such that it, and what it creates, set {@link #runningNode}. */
   private <T> T trackCalls(Class<T> type, T target, int nodeId) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type},
-        (proxy, method, arguments) -> {
-          if (method.getName().equals("equals")) {
-            return proxy == arguments[0];
-          }
-          runningNode = simulation.getNode(nodeId);
-          return switch (method.invoke(target, arguments)) {
-            case StageEngine engine -> trackCalls(StageEngine.class, engine, nodeId);
-            case CompiledPipeline derived -> trackCalls(CompiledPipeline.class, derived, nodeId);
-            case Settlement settlement -> trackCalls(Settlement.class, settlement, nodeId);
-            case Object result -> result;
-            case null -> null;
-          };
-        }));
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("equals")) {
+                return proxy == arguments[0];
+              }
+              runningNode = simulation.getNode(nodeId);
+              return switch (method.invoke(target, arguments)) {
+                case StageEngine engine -> trackCalls(StageEngine.class, engine, nodeId);
+                case CompiledPipeline derived ->
+                    trackCalls(CompiledPipeline.class, derived, nodeId);
+                case Settlement settlement -> trackCalls(Settlement.class, settlement, nodeId);
+                case Object result -> result;
+                case null -> null;
+              };
+            }));
   }
 
   @ParameterizedTest

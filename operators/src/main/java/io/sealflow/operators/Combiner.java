@@ -10,7 +10,9 @@ public interface Combiner {
   /** Returns the gate fields followed by the fields of the partial state. */
   Schema getPartialSchema();
 
-  /** Returns the column of the partial rows that counts their records, if an aggregate needs one. */
+  /**
+   * Returns the column of the partial rows that counts their records, if an aggregate needs one.
+   */
   OptionalInt findCountColumn();
 
   /** Returns false if one of {@code rows} fails in the operator, which then needs the records. */

@@ -25,6 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 class StatusPageTest {
   private static final String MARKUP_NAME = "<img src=x onerror=\"document.body.remove()\">";
 
+  /** Returns the words of the tables that take more than one line. */
+  private static final String FIND_BROKEN_WORDS =
+      """
+      JSON.stringify([...document.querySelectorAll('table *')]
+        .flatMap(element => [...element.childNodes].filter(node => node.nodeType === Node.TEXT_NODE))
+        .flatMap(node => [...node.data.matchAll(/\\w+/g)].filter(word => {
+          const range = new Range();
+          range.setStart(node, word.index);
+          range.setEnd(node, word.index + word[0].length);
+          return range.getClientRects().length > 1;
+        })))
+      """;
+
   @TempDir Path directory;
 
   @Test
@@ -61,6 +74,10 @@ class StatusPageTest {
       assertThat(browser.evaluate("document.images.length")).isEqualTo("0");
 
       waitForText(browser, "connected but not sealing");
+      assertThat(readPanel(browser))
+          .contains(
+              "stop it and then run sealflow producers remove card_events '" + MARKUP_NAME + "'")
+          .containsPattern("last seal [1-9][0-9]+ s ago");
       sealBefore(slow, "2026-01-01T12:10:00Z");
       waitForText(
           browser, "hour = 2026-01-01T12:00:00Z\tcard_events\t2026-01-01T13:00:00Z\t2 of 2");
@@ -84,6 +101,8 @@ class StatusPageTest {
       waitForText(browser, "worker-1 is down");
       checkPageWithoutControllers(browser, cluster);
       checkPageWithoutGateway(browser, cluster, url);
+      dashboard.close();
+      waitForText(browser, "If 'sealflow dashboard' has ended, run it again");
     }
   }
 
@@ -95,7 +114,9 @@ class StatusPageTest {
     cluster.kill(gatewayId);
     waitForText(browser, "The status is out of date: no gateway answers");
     assertThat(browser.evaluate("document.getElementById('state').innerText")).isEqualTo("unknown");
-    assertThat(readPanel(browser)).doesNotContain(" events/s");
+    assertThat(readPanel(browser))
+        .doesNotContain(" events/s", " is live")
+        .contains("gateway-1 is unknown");
 
     browser.openPage(url);
     waitForText(browser, "gateway-1 is not running");
@@ -134,6 +155,7 @@ class StatusPageTest {
     assertThat(browser.evaluate("live.scrollWidth <= live.clientWidth")).isEqualTo("true");
     assertThat(browser.evaluate("windows.getBoundingClientRect().top < innerHeight"))
         .isEqualTo("true");
+    assertThat(browser.evaluate(FIND_BROKEN_WORDS)).isEqualTo("[]");
   }
 
   private static void checkPageWithoutControllers(Browser browser, LocalCluster cluster)

@@ -50,7 +50,11 @@ record WorkerResources(
       ShardContext shard, StageEngine.Emitter emitter, Disk directory, CallbackPolicy policy) {
     Runnable listener = () -> shard.node().loop().execute(shard.listener()::onStateTaskDone);
     return new StageEngine.Context(
-        emitter, directory, memory.budget(), policy.withClock(shard.node().loop()::getMonotonicNanos), stateExecutors.withListener(listener));
+        emitter,
+        directory,
+        memory.budget(),
+        policy.withClock(shard.node().loop()::getMonotonicNanos),
+        stateExecutors.withListener(listener));
   }
 
   /** Reserves the read-ahead of a new replica of {@code shard}. */

@@ -63,7 +63,8 @@ public final class StatusService {
                 _ -> StatusRedaction.redactFor(call.getPrincipal(), createStatus())));
     ProblemRegistry problems = context.getProblems();
     problems.addFinder(Problem.Kind.NODE_DOWN, this::describeAbsentNodes);
-    problems.addFinder(Problem.Kind.NODE_DOWN, new IncompleteWorkers(context, shardReports)::describeProblems);
+    problems.addFinder(
+        Problem.Kind.NODE_DOWN, new IncompleteWorkers(context, shardReports)::describeProblems);
     problems.addFinder(
         Problem.Kind.SHARD_STOPPED,
         () -> shardReports.getAlarms().stream().map(StatusService::describeAlarm));

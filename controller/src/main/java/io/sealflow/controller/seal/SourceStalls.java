@@ -21,12 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Finds the sources whose windows have waited too long, and the producers that they wait for. */
 public final class SourceStalls {
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final int MAX_LISTED_NAME_COUNT = 5;
+
+  /** A name that an operator can paste into a shell without quotes. */
+  private static final Pattern SHELL_WORD = Pattern.compile("\\w[\\w.:/@-]*");
 
   private final LeaderContext context;
   private final SealProgress progress;
@@ -190,12 +194,18 @@ public final class SourceStalls {
         name,
         "No window of source '%s' closes, because %d of its %d producers %s: %s."
             .formatted(name, awaited.size(), source.getMemberCount(), reason, names),
-        describeRemedy(source, cause));
+        describeRemedy(source, cause, awaited));
   }
 
-  private String describeRemedy(SourceProgress source, StallCause cause) {
+  private String describeRemedy(
+      SourceProgress source, StallCause cause, List<ProducerEntry> awaited) {
+    List<String> names = awaited.stream().map(member -> member.record.name()).toList();
+    boolean areListed =
+        names.size() <= MAX_LISTED_NAME_COUNT
+            && names.stream().allMatch(SHELL_WORD.asMatchPredicate());
     String removal =
-        "run 'sealflow producers remove %s NAME...'".formatted(source.getSource().name());
+        "run 'sealflow producers remove %s %s'"
+            .formatted(source.getSource().name(), areListed ? String.join(" ", names) : "NAME...");
     if (cause == StallCause.SILENT) {
       return "Restart them, or " + removal + " for those that are gone for good.";
     }

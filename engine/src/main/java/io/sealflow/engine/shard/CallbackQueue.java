@@ -19,9 +19,10 @@ import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /**
- * Bounds the time of the callbacks in one call of an engine, the bytes that it decodes to undo failed ones, and in mode ARRIVAL
- * the bytes that it emits. Beyond that, the rows of custom components wait here, in order, for a
- * later call. So do the rows of any component whose state can neither grow nor be evicted.
+ * Bounds the time of the callbacks in one call of an engine, the bytes that it decodes to undo
+ * failed ones, and in mode ARRIVAL the bytes that it emits. Beyond that, the rows of custom
+ * components wait here, in order, for a later call. So do the rows of any component whose state can
+ * neither grow nor be evicted.
  *
  * <p>That changes no output: each component has its own logs, and {@link StageOutputs} rebatches.
  */
@@ -51,7 +52,10 @@ final class CallbackQueue {
     }
   }
 
-  /** The rows of a part that the end of a slice has left, and the argument of {@link #invokeCallbacks}. */
+  /**
+   * The rows of a part that the end of a slice has left, and the argument of {@link
+   * #invokeCallbacks}.
+   */
   private record Remainder(Rows rows, ToIntFunction<Rows> callbacks) {}
 
   private final StateCache cache;

@@ -25,7 +25,9 @@ record KeySamplers(KeySampler sampler, StatefulOperator operator, OperatorFactor
             batch.rowCount(),
             row -> {
               Rows rows = port.selectRows(batch.slice(row, row + 1));
-              return rows.getRowCount() == 0 ? null : operator.formatKey(member.input().index(), rows);
+              return rows.getRowCount() == 0
+                  ? null
+                  : operator.formatKey(member.input().index(), rows);
             });
   }
 

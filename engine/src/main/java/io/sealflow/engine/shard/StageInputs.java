@@ -55,7 +55,8 @@ final class StageInputs {
   private Consumer<Batch> createRoute(Shuffle.Partials partials) {
     Consumer<Batch> records = createRoute(partials.records());
     TaskRunner runner = runners.get(partials.getTask());
-    Consumer<Batch> merge = runner.createKeySamplers().createPartialRoute().andThen(runner::mergePartials);
+    Consumer<Batch> merge =
+        runner.createKeySamplers().createPartialRoute().andThen(runner::mergePartials);
     int recordColumnCount = partials.records().fields().size();
     return rows -> (rows.columns().size() == recordColumnCount ? records : merge).accept(rows);
   }

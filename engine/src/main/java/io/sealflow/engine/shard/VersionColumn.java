@@ -66,7 +66,8 @@ final class VersionColumn {
   }
 
   /** Returns {@code function} such that it has the version of the current run at any later time. */
-  ToIntFunction<Rows> bindVersion(Task.Input input, StatefulOperator operator, ToIntFunction<Rows> function) {
+  ToIntFunction<Rows> bindVersion(
+      Task.Input input, StatefulOperator operator, ToIntFunction<Rows> function) {
     if (!isInputVersioned(input)) {
       return function;
     }

@@ -33,14 +33,17 @@ record OpenWindow(
   /**
    * A producer that has not sealed the window.
    *
-   * @param millisSinceContact -1 for a producer that has not connected
-   * @param stoppedSealing whether it is connected, and a stall alarm names it
+   * @param millisSinceContact -1 for a producer that has not connected. A gateway keeps up the
+   *     contact for its HTTP producers
+   * @param millisSinceSeal -1 for a producer that has not sealed
+   * @param stoppedSealing whether a stall alarm names it
    */
   record AwaitedProducer(
       String name,
       boolean expired,
       String sealedBefore,
       long millisSinceContact,
+      long millisSinceSeal,
       boolean stoppedSealing) {}
 
   static OpenWindow create(String component, SealTerm term, SealExplanation source) {
@@ -77,6 +80,7 @@ record OpenWindow(
         producer.state() == ProducerRecord.State.EXPIRED,
         formatSealedTime(producer.sealedBefore()),
         producer.millisSinceContact(),
+        producer.millisSinceMark(),
         producer.isOverdue());
   }
 }

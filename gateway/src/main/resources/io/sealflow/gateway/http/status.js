@@ -1,7 +1,8 @@
 'use strict';
 
 /**
- * @typedef {{name: string, expired: boolean, sealed_before: string, millis_since_contact: number, stopped_sealing: boolean}} Producer
+ * @typedef {{name: string, expired: boolean, sealed_before: string, millis_since_contact: number, millis_since_seal: number,
+ *   stopped_sealing: boolean}} Producer
  * @typedef {{component: string, source: string, field: ?string, start: ?string, required_seal: ?string,
  *   member_count: number, awaited_count: number, awaited: Producer[]}} OpenWindow
  * @typedef {{name: string, components: string[], lag_steps: number, stopped_stages: string[]}} Sink
@@ -19,6 +20,7 @@
 const REFRESH_DELAY_MILLIS = 1000;
 const MAX_STATUS_AGE_MILLIS = 6000;
 const REQUEST_TIMEOUT_MILLIS = 30000;
+const MAX_HEARTBEAT_GAP_MILLIS = 3000;
 const DURATION_UNITS = [['d', 86400000], ['h', 3600000], ['min', 60000]];
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 const RANK_COUNT = 6;
@@ -142,12 +144,25 @@ function createSinkRow({name, components, lag_steps, stopped_stages}, windows) {
   return createRow(name === getSelectedName(), createLink(name), stopped_stages.length > 0 ? 'stopped' : String(lag_steps), awaited);
 }
 
-/** @type {(producer: Producer, source: string) => HTMLElement} */
-function createProducerItem({name, expired, sealed_before, millis_since_contact, stopped_sealing}, source) {
-  const seal = sealed_before === 'start' ? 'nothing sealed' : `sealed before ${sealed_before}`;
-  const contact = millis_since_contact < 0 ? 'no contact' : `last contact ${Math.round(millis_since_contact / 1000)} s ago`;
+/** @type {(source: string, name: string) => string} */
+function formatRemoval(source, name) {
+  const word = /^[\w.:\/@-]+$/.test(name) ? name : `'${name.replaceAll("'", "'\\''")}'`;
+  return `sealflow producers remove ${source} ${name.startsWith('-') ? '-- ' : ''}${word}`;
+}
+
+/**
+ * Heartbeats show only that a session is open: a gateway sends them for a silent HTTP producer too.
+ * @type {(producer: Producer, source: string) => HTMLElement}
+ */
+function createProducerItem({name, expired, sealed_before, millis_since_contact, millis_since_seal, stopped_sealing}, source) {
+  const sealAge = millis_since_seal < 0 ? '' : `, last seal ${Math.round(millis_since_seal / 1000)} s ago`;
+  const seal = sealed_before === 'start' ? 'nothing sealed' : `sealed before ${sealed_before}${sealAge}`;
+  const isConnected = millis_since_contact >= 0 && millis_since_contact < MAX_HEARTBEAT_GAP_MILLIS;
+  const contact = isConnected ? 'session open'
+    : millis_since_contact < 0 ? 'no contact' : `last contact ${Math.round(millis_since_contact / 1000)} s ago`;
+  const remedy = isConnected ? 'connected but not sealing. Let it seal, or stop it and then run ' : `${contact}. Restart it, or if it is gone for good run `;
   const state = stopped_sealing
-    ? createElement('span', {class: 'warning'}, `connected but not sealing. Let it seal, or run 'sealflow producers remove ${source} NAME'`)
+    ? createElement('span', {class: 'warning'}, remedy, createElement('code', {}, formatRemoval(source, name)))
     : contact;
   return createElement('li', {}, createElement('code', {}, name), ` ${expired ? 'session expired, ' : ''}${seal}, `, state);
 }
@@ -194,14 +209,12 @@ function showState(state) {
 
 /** @type {(status: Status) => void} */
 function showStatus(status) {
-  const {pipeline, problems, nodes, sources, sinks, open_windows} = status;
+  const {pipeline, problems, sources, sinks, open_windows} = status;
   const hasLeader = problems.every(problem => problem.kind !== 'no_leader');
   const rate = sources.reduce((sum, source) => sum + source.events_per_second, 0);
   updateChildren(getElement('pipeline'), [pipeline ?? 'Sealflow']);
   updateChildren(getElement('summary'), [pipeline !== null ? `${formatRate(rate)} events/s` : hasLeader ? 'No pipeline is deployed.' : '']);
   updateChildren(getElement('problems'), problems.map(({message}) => createElement('li', {}, message)));
-  updateChildren(getElement('nodes'), nodes.map(({name, state, zone, leader}) =>
-    createElement('span', {class: `badge ${state}`, title: `zone ${zone}`}, `${name} is ${state}${leader ? ' (leader)' : ''}`)));
   getElement('report').hidden = getElement('progress').hidden = pipeline === null;
   updateChildren(getElement('sources'), sources.map(createSourceRow));
   updateChildren(getElement('sinks'), sinks.map(sink => createSinkRow(sink, open_windows)));
@@ -210,12 +223,33 @@ function showStatus(status) {
   showWindows(status);
 }
 
+/** @type {(isCurrent: boolean) => void} */
+function showNodes(isCurrent) {
+  const nodes = (lastStatus?.nodes ?? []).map(node => isCurrent ? node : {...node, state: 'unknown', leader: false});
+  updateChildren(getElement('nodes'), nodes.map(({name, state, zone, leader}) =>
+    createElement('span', {class: `badge ${state}`, title: `zone ${zone}`}, `${name} is ${state}${leader ? ' (leader)' : ''}`)));
+}
+
 /** @type {(failure: string) => void} */
 function showFailure(failure) {
   showState(failure ? 'unknown' : lastStatus.state);
+  showNodes(failure === '');
   updateChildren(getElement('failure'), failure ? [failure] : []);
   getElement('summary').hidden = failure !== '';
   getElement('live').classList.toggle('stale', failure !== '');
+}
+
+/** @type {() => Promise<Response>} */
+async function fetchStatus() {
+  try {
+    return await fetch('v1/status', {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+  } catch (cause) {
+    // Only 'sealflow dashboard' serves the page below a path.
+    const remedy = location.pathname === '/'
+      ? 'Start its gateway, or open the page of another one'
+      : "If 'sealflow dashboard' has ended, run it again and open the URL that it prints";
+    throw new Error(`${location.host} does not answer. ${remedy}.`, {cause});
+  }
 }
 
 /** @type {() => Promise<void>} */
@@ -223,7 +257,7 @@ async function refreshStatus() {
   let failure = '';
   const staleTimer = setTimeout(() => showFailure('The status is out of date: the gateway has not answered yet.'), MAX_STATUS_AGE_MILLIS);
   try {
-    const response = await fetch('v1/status', {cache: 'no-store', signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)});
+    const response = await fetchStatus();
     if (!response.ok) throw new Error(await response.text());
     lastStatus = await response.json();
     showStatus(lastStatus);

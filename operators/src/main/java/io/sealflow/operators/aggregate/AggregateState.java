@@ -295,7 +295,9 @@ final class AggregateState implements RunningAggregates {
     for (int index = 0; index < aggregates.size(); index++) {
       Aggregate aggregate = aggregates.get(index);
       for (Field field : accumulators.get(index).getPartialFields()) {
-        if (field.name().equals("count") && aggregate.filter() == null && (found.isEmpty() || aggregate.argument() == null)) {
+        if (field.name().equals("count")
+            && aggregate.filter() == null
+            && (found.isEmpty() || aggregate.argument() == null)) {
           found = OptionalInt.of(column);
         }
         column++;

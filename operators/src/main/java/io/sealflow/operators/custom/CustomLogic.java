@@ -212,11 +212,12 @@ final class CustomLogic implements OperatorLogic {
       appliedCount = processTimedRows(rows, slots, mayStop);
     } else {
       invocation.callback = Invocation.Callback.RECORD;
-      appliedCount = invokeCallbacks(
-          slots.getCount(),
-          isWriter[input],
-          mayStop,
-          failures -> context.reportFailures(input, rows, failures));
+      appliedCount =
+          invokeCallbacks(
+              slots.getCount(),
+              isWriter[input],
+              mayStop,
+              failures -> context.reportFailures(input, rows, failures));
     }
     if (state.mayHaveEmptyPartitions() || appliedCount < slots.getCount()) {
       removeEmptyPartitions(slots);
@@ -435,14 +436,19 @@ final class CustomLogic implements OperatorLogic {
     invocation.callback = Invocation.Callback.CLOSE;
     state.bindSlots(slots);
     state.prefetchState();
-    int closedCount = invokeCallbacks(
-        keys.rowCount(), true, mayStop, failures -> context.reportPartitionFailures(keys, failures));
+    int closedCount =
+        invokeCallbacks(
+            keys.rowCount(),
+            true,
+            mayStop,
+            failures -> context.reportPartitionFailures(keys, failures));
     flushOutputs(true);
     return closedCount;
   }
 
   /** Returns the count of callbacks, as {@link #applyRows} does. */
-  private int invokeCallbacks(int rowCount, boolean isWritable, boolean mayStop, Consumer<Failures> reporter) {
+  private int invokeCallbacks(
+      int rowCount, boolean isWritable, boolean mayStop, Consumer<Failures> reporter) {
     Failures failures = new Failures(rowCount);
     int row = 0;
     try {

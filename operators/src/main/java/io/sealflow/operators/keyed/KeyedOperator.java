@@ -72,7 +72,7 @@ public class KeyedOperator implements StatefulOperator {
   public int processPrefix(int input, Rows rows) {
     context.selectInput(input);
     return visitLimitedPrefix(
-            rows.retainColumns(readColumns.get(input)), chunk -> logic.processPrefix(input, chunk));
+        rows.retainColumns(readColumns.get(input)), chunk -> logic.processPrefix(input, chunk));
   }
 
   /** As {@link #visitChunks}, but bounds the growth of each chunk, and evicts between them. */

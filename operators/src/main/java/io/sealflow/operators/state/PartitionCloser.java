@@ -332,7 +332,8 @@ public final class PartitionCloser {
   private void finishChunk(WindowTable window, int[] slots, Finisher target) {
     int count = finishSlots(window, slots, target);
     if (count < slots.length) {
-      slices.addFirst(() -> finishChunk(window, Arrays.copyOfRange(slots, count, slots.length), target));
+      slices.addFirst(
+          () -> finishChunk(window, Arrays.copyOfRange(slots, count, slots.length), target));
     }
   }
 
