@@ -20,6 +20,12 @@ public interface StatefulOperator {
   /** Applies {@code rows} in order. They need the columns of {@link OperatorFactory}. */
   void process(int input, Rows rows);
 
+  /** As {@link #process}, but may stop when a slice ends. Returns the count of applied rows. */
+  default int processPrefix(int input, Rows rows) {
+    process(input, rows);
+    return rows.getRowCount();
+  }
+
   /** Returns how many rows can be applied now without more growth than one slice allows. */
   default int getMaxRowCount() {
     return Integer.MAX_VALUE;

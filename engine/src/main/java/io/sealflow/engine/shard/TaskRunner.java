@@ -368,12 +368,7 @@ final class TaskRunner {
   /** Returns the count of applied rows. Only a custom component can stop early. */
   private int applyPrefix(Task.Input input, Rows rows) {
     isApplyingWrites = input.handling() == Task.Handling.SORT;
-    int appliedCount = rows.getRowCount();
-    if (operator instanceof CustomOperator custom) {
-      appliedCount = custom.processPrefix(input.index(), rows);
-    } else {
-      operator.process(input.index(), rows);
-    }
+    int appliedCount = operator.processPrefix(input.index(), rows);
     isApplyingWrites = false;
     return appliedCount;
   }

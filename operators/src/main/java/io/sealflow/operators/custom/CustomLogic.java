@@ -13,7 +13,6 @@ import io.sealflow.operators.guard.GuardedCode;
 import io.sealflow.operators.keyed.OperatorContext;
 import io.sealflow.operators.keyed.OperatorLogic;
 import io.sealflow.operators.row.ErrorCode;
-import io.sealflow.operators.row.PartitionSelector;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.NamedTable;
 import io.sealflow.operators.state.PartitionCloser;
@@ -22,7 +21,6 @@ import io.sealflow.operators.state.ScratchStore;
 import io.sealflow.operators.state.SlicedVisit;
 import io.sealflow.operators.state.Slots;
 import io.sealflow.operators.state.StateLayout;
-import io.sealflow.operators.state.TableSweep;
 import io.sealflow.operators.state.TimedKeyQueue;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -65,13 +63,10 @@ final class CustomLogic implements OperatorLogic {
   private final boolean isBorrower;
 
   private final SharedTable sharing;
-  private final TableSweep sweep;
+  private final StateExpiry expiry;
 
   /** The instances that {@link #selectVersion} has created, by definition index. */
   private final Component[] selectedInstances;
-
-  /** The rest of the sweep that {@link #advanceTime} has begun. */
-  private @Nullable BooleanSupplier pendingSweep;
 
   CustomLogic(
       ComponentBinding binding,
@@ -128,7 +123,7 @@ final class CustomLogic implements OperatorLogic {
             .toList();
     state = new StateView(binding, hasState, time, pageTables);
     sharing.join(table, binding.layout, binding.getTimeToLiveMillis() > 0 && pageTables.isEmpty());
-    sweep = new TableSweep(table);
+    expiry = new StateExpiry(table, sharing, time, state, invocation, !pageTables.isEmpty());
     time.createQueue(table);
     enableKeyMerge(policy);
   }
@@ -234,7 +229,7 @@ final class CustomLogic implements OperatorLogic {
     for (int count = 0; count < TIMERS_PER_SLICE; count++) {
       TimedKeyQueue.Entry entry = time.pollEntry(timeMillis);
       if (entry == null) {
-        return continueSweep(timeMillis);
+        return expiry.continueSweep(timeMillis);
       }
       processQueueEntry(entry, timeMillis == Long.MAX_VALUE);
       if (table.isSliceFull() || sliceTimer.isExpired()) {
@@ -268,32 +263,9 @@ final class CustomLogic implements OperatorLogic {
     flushOutputs(false);
   }
 
-  private boolean continueSweep(long timeMillis) {
-    if (pendingSweep == null) {
-      pendingSweep = beginSweep(timeMillis);
-    }
-    boolean isComplete = pendingSweep.getAsBoolean();
-    pendingSweep = isComplete ? null : pendingSweep;
-    return isComplete;
-  }
-
-  private BooleanSupplier beginSweep(long timeMillis) {
-    double share = time.advanceSweep(timeMillis);
-    if (share == 0) {
-      return () -> true;
-    }
-    if (timeMillis < Long.MAX_VALUE || !sharing.isAllStateExpiring()) {
-      return sweepPartitions(share, timeMillis);
-    }
-    // Freeing the whole table costs nothing for each key.
-    return sharing.recordEndOfStream()
-        ? new PartitionCloser(table, 0, null, PartitionSelector.ALL, false)::continueClose
-        : () -> true;
-  }
-
   @Override
   public BooleanSupplier settleState(long timeMillis) {
-    return binding.getTimeToLiveMillis() > 0 ? sweepPartitions(1, timeMillis) : () -> true;
+    return binding.getTimeToLiveMillis() > 0 ? expiry.sweepPartitions(1, timeMillis) : () -> true;
   }
 
   @Override
@@ -355,7 +327,7 @@ final class CustomLogic implements OperatorLogic {
         fireTimerBeforeRecord();
         invocation.callback = Invocation.Callback.RECORD;
       }
-      clearIfExpired(timeMillis);
+      expiry.clearIfExpired(timeMillis);
       state.setWritable(isWritable);
       invocation.timeMillis = timeMillis;
       ErrorCode code = invokeCallback();
@@ -390,7 +362,7 @@ final class CustomLogic implements OperatorLogic {
 
   private void fireTimer() {
     long timeMillis = time.getTimer(state);
-    if (clearIfExpired(timeMillis)) {
+    if (expiry.clearIfExpired(timeMillis)) {
       return;
     }
     state.putWord(time.getTimerWord(), TimeState.NO_TIME);
@@ -408,15 +380,6 @@ final class CustomLogic implements OperatorLogic {
       Batch key = invocation.key.getRows().slice(invocation.row, invocation.row + 1).toBatch();
       context.reportPartitionFailures(key, createSingleFailure(code));
     }
-  }
-
-  private boolean clearIfExpired(long timeMillis) {
-    boolean isExpired = time.isExpired(state, timeMillis);
-    if (isExpired) {
-      state.clear();
-      state.commitChanges();
-    }
-    return isExpired;
   }
 
   private final class CloseCallbacks implements PartitionCloser.Finisher {
@@ -576,25 +539,6 @@ final class CustomLogic implements OperatorLogic {
     return isBorrower
         ? List.of(new NamedTable(OperatorContext.MAIN_TABLE, table, binding.layout))
         : List.of();
-  }
-
-  private BooleanSupplier sweepPartitions(double share, long timeMillis) {
-    return sweep.advance(
-        share, _ -> true, (slots, keys) -> removeExpiredPartitions(slots, keys, timeMillis));
-  }
-
-  private void removeExpiredPartitions(Slots slots, Supplier<Batch> keys, long timeMillis) {
-    if (!pageTables.isEmpty()) {
-      invocation.key.bindRows(ComponentBinding.KEY_INPUT, Rows.of(keys.get()));
-    }
-    state.bindSlots(slots);
-    for (int row = 0; row < slots.getCount(); row++) {
-      state.bindRow(row, true);
-      invocation.row = row;
-      if (clearIfExpired(timeMillis) && !sharing.isSlotUsed(slots, row)) {
-        slots.removePartition(row);
-      }
-    }
   }
 
   private void flushOutputs(boolean isFinal) {

@@ -2,6 +2,7 @@ package io.sealflow.operators.custom;
 
 import io.sealflow.operators.keyed.KeyedOperator;
 import io.sealflow.operators.keyed.OperatorContext;
+import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.engine.EqualRecordCounts;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,6 +16,11 @@ public final class CustomOperator extends KeyedOperator {
   CustomOperator(OperatorContext context, List<BitSet> readColumns, CustomLogic logic) {
     super(context, readColumns, logic);
     this.logic = logic;
+  }
+
+  @Override
+  public int processPrefix(int input, Rows rows) {
+    return processUntilStop(input, rows);
   }
 
   /** Returns the timer that ends {@link #processPrefix}, and the slices of timers and closes. */

@@ -69,7 +69,7 @@ public class KeyedOperator implements StatefulOperator {
   }
 
   /** As {@link #process}, until the logic stops. Returns the count of applied rows. */
-  public int processPrefix(int input, Rows rows) {
+  protected int processUntilStop(int input, Rows rows) {
     context.selectInput(input);
     return visitLimitedPrefix(
         rows.retainColumns(readColumns.get(input)), chunk -> logic.processPrefix(input, chunk));
