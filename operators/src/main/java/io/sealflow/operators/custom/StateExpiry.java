@@ -25,7 +25,13 @@ final class StateExpiry {
   /** The rest of the sweep that {@link #continueSweep} has begun. */
   private @Nullable BooleanSupplier pendingSweep;
 
-  StateExpiry(PartitionTable table, SharedTable sharing, TimeState time, StateView state, Invocation invocation, boolean hasPages) {
+  StateExpiry(
+      PartitionTable table,
+      SharedTable sharing,
+      TimeState time,
+      StateView state,
+      Invocation invocation,
+      boolean hasPages) {
     this.table = table;
     this.sharing = sharing;
     this.time = time;
@@ -86,5 +92,4 @@ final class StateExpiry {
     }
     return isExpired;
   }
-
 }
