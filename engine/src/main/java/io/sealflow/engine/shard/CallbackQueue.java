@@ -1,6 +1,8 @@
 package io.sealflow.engine.shard;
 
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.operators.StatefulOperator;
+import io.sealflow.operators.custom.CustomOperator;
 import io.sealflow.operators.custom.SliceTimer;
 import io.sealflow.operators.row.Rows;
 import io.sealflow.operators.state.ScratchStore;
@@ -91,8 +93,11 @@ final class CallbackQueue {
     };
   }
 
-  void addSliceTimer(SliceTimer timer) {
-    sliceTimers.add(timer);
+  /** Limits the time of the callbacks of {@code operator} in each slice, if it has any. */
+  void addOperator(StatefulOperator operator) {
+    if (operator instanceof CustomOperator custom) {
+      sliceTimers.add(custom.getSliceTimer());
+    }
   }
 
   /** Begins a slice, and lets rows wait from now on. Those of a restore are applied at once. */

@@ -155,9 +155,7 @@ final class TaskRunner {
                 .map(NamedTable::table)
                 .toList();
 
-    if (operator instanceof CustomOperator custom) {
-      callbackQueue.addSliceTimer(custom.getSliceTimer());
-    }
+    callbackQueue.addOperator(operator);
     addDeferredRecords(context.callbackPolicy().filter());
   }
 
