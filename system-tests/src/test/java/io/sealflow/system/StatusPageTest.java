@@ -73,11 +73,7 @@ class StatusPageTest {
           .doesNotContain("fast");
       assertThat(browser.evaluate("document.images.length")).isEqualTo("0");
 
-      waitForText(browser, "connected but not sealing");
-      assertThat(readPanel(browser))
-          .contains(
-              "stop it and then run sealflow producers remove card_events '" + MARKUP_NAME + "'")
-          .containsPattern("last seal [1-9][0-9]+ s ago");
+      checkStalledProducer(browser);
       sealBefore(slow, "2026-01-01T12:10:00Z");
       waitForText(
           browser, "hour = 2026-01-01T12:00:00Z\tcard_events\t2026-01-01T13:00:00Z\t2 of 2");
@@ -104,6 +100,14 @@ class StatusPageTest {
       dashboard.close();
       waitForText(browser, "If 'sealflow dashboard' has ended, run it again");
     }
+  }
+
+  private static void checkStalledProducer(Browser browser) throws Exception {
+    waitForText(browser, "connected but not sealing");
+    assertThat(readPanel(browser))
+        .contains(
+            "stop it and then run sealflow producers remove card_events '" + MARKUP_NAME + "'")
+        .containsPattern("last seal [1-9][0-9]+ s ago");
   }
 
   private static void checkPageWithoutGateway(Browser browser, LocalCluster cluster, URI url)
