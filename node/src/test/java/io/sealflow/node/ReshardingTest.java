@@ -3,6 +3,8 @@ package io.sealflow.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.worker.shard.ShardId;
 import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Cursor;
@@ -257,6 +259,39 @@ class ReshardingTest {
     assertThat(getPlacements().getLast().nodes())
         .doesNotContainAnyElementsOf(parentNodes)
         .containsExactlyInAnyOrderElementsOf(copyingNodes);
+  }
+
+  /** The handover stays pending, because no leader runs while the children write checkpoints. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorsCopyAPeerIfNoPredecessorOffersItsCheckpoint(boolean isReplacement) {
+    deployPipeline(SEALED);
+    sendRound();
+    ShardPlacement parent = getPlacements().getFirst();
+    ShardId parentId = new ShardId(parent.stage(), parent.shard());
+    var change = checkChange(2).change();
+    waitFor(replacements.replace(isReplacement ? change.withNewVersion() : change, TIMEOUT));
+    List<SimulatedNode> controllers =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().roles().contains(NodeRole.CONTROLLER))
+            .toList();
+    List<Integer> replicas = getPlacements().getLast().nodes();
+    controllers.forEach(SimulatedNode::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof CheckpointMessages.ManifestRequest request
+                    && request.shard().equals(parentId)));
+    for (int nodeId : replicas.subList(0, 2)) {
+      simulation.getNode(nodeId).getDisk().wipe();
+      simulation.getNode(nodeId).restart();
+    }
+    controllers.forEach(SimulatedNode::restart);
+    sendRound();
+
+    assertNumbers(readNumbers(ConsumerOptions.of("numbered")), 1);
   }
 
   private void holdPause() {

@@ -196,6 +196,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     } else if (state instanceof Stopped && retry.onTick()) {
       LOGGER.info("{} restarts, because there may be space now", context.getDescription());
       start();
+    } else if (state instanceof Inheriting inheriting) {
+      state = transfer.updateDownload(inheriting);
     }
     if (!(state instanceof Running running)) {
       return;
@@ -366,7 +368,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
 
   private void startReplica() {
     Manifest manifest = store.getManifest();
-    ShardProgram selected = ShardProgram.select(context, pipeline, manifest);
+    ShardProgram selected = poisonRecords.selectProgram(pipeline, resources.journal());
     hasVoidOutput = selected == null;
     program = selected == null ? program : libraries.applyTo(selected);
     Frontier frontier = store.getStartFrontier(context);
@@ -415,7 +417,7 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (!context.inheritsState()) {
       startRunning(createInitialReplica());
     } else if (context.isHandoverPending()) {
-      state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints));
+      state = new Inheriting(new Predecessors(context, pipeline, finalCheckpoints), null);
     } else {
       startDownload("it has no checkpoint, and its predecessors have been retired");
     }
@@ -425,6 +427,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
     if (!predecessors.requestCheckpoints()) {
       return false;
     }
+    store.cancelOperations();
+    cancelDownload();
     state =
         new Restoring(
             new Restoration(context.node().loop(), predecessors, this::createInitialReplica));

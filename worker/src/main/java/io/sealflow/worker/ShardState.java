@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Loading     to Inheriting   there is none, and the previous version hands over its state
  * Loading     to Downloading  otherwise
  * Inheriting  to Restoring    the predecessors' checkpoints are on this node
+ * Inheriting  to Loading      a peer's checkpoint has arrived first
  * Restoring   to Running      the state is in memory
  * Restoring   to Probing      the state is in memory, and the run only examines a poison record
  * Probing     to Loading      another run must follow
@@ -65,8 +66,12 @@ sealed interface ShardState {
   /** The replica cannot continue from its own checkpoint, and copies that of a peer. */
   record Downloading(CheckpointDownload download) implements ShardState {}
 
-  /** A new shard waits for the final checkpoints of the previous pipeline version. */
-  record Inheriting(Predecessors predecessors) implements ShardState {}
+  /**
+   * A new shard waits for the final checkpoints of its predecessors. If no node offers one of them,
+   * it also downloads a peer's checkpoint.
+   */
+  record Inheriting(Predecessors predecessors, @Nullable CheckpointDownload download)
+      implements ShardState {}
 
   /** Checkpoints are being read. */
   record Restoring(Restoration restoration) implements ShardState {

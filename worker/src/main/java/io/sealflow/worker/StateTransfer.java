@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import io.sealflow.worker.ShardState.Inheriting;
 import io.sealflow.worker.ShardState.Running;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
@@ -224,6 +225,17 @@ final class StateTransfer
     copyBackoffTickCount = nextCopyBackoffTicks;
     nextCopyBackoffTicks = Math.min(COPY_BACKOFF_TICKS, 2 * nextCopyBackoffTicks);
     return null;
+  }
+
+  /**
+   * Returns the next state of {@code inheriting}. The handover ends only when two replicas have a
+   * checkpoint, so a single peer's must suffice if the predecessors' checkpoints are lost.
+   */
+  Inheriting updateDownload(Inheriting inheriting) {
+    return inheriting.download() == null && inheriting.predecessors().hasUnavailableCheckpoint()
+        ? new Inheriting(
+            inheriting.predecessors(), startDownload("no node offers a predecessor's checkpoint"))
+        : inheriting;
   }
 
   /** Only a replica that has no disk space to replay either may wait for a copy meanwhile. */

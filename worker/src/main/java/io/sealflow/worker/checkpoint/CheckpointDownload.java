@@ -178,6 +178,11 @@ public final class CheckpointDownload {
     return manifest != null;
   }
 
+  /** Returns whether a usable checkpoint has been chosen, and its source has not timed out. */
+  public boolean isReceiving() {
+    return hasSource() && !hasTimedOut();
+  }
+
   /** Deletes the files. No operation of the store may be verifying them. */
   public void cancel() {
     store.stageFiles(List.of());

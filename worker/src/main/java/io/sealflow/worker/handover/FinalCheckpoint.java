@@ -34,6 +34,9 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   /** The node whose files are staged is asked for about 0.5 s before another. */
   private static final int STAGED_SOURCE_REQUEST_COUNT = 3;
 
+  /** About 2 s without an offer, after which the checkpoint may be lost on all nodes. */
+  private static final int OFFER_TIMEOUT_TICKS = 12;
+
   /** About 10 s, after which no successor on this node is likely to take the retained state. */
   private static final int MAX_RETENTION_TICKS = 60;
 
@@ -45,6 +48,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   private @Nullable CheckpointDownload download;
   private RetainedState retained = RetainedState.NONE;
   private int retentionTickCount;
+  private int offerWaitTickCount;
   private boolean isLoaded;
   private boolean isRequested;
 
@@ -94,6 +98,11 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
       download = new CheckpointDownload(context.node(), context.id(), store, this);
     }
     return isLoaded && store.getManifest() != null;
+  }
+
+  /** Returns whether the download has received nothing for {@link #OFFER_TIMEOUT_TICKS}. */
+  boolean isUnavailable() {
+    return offerWaitTickCount >= OFFER_TIMEOUT_TICKS;
   }
 
   /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
@@ -150,6 +159,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
     if (download != null) {
       download.onTick();
     }
+    offerWaitTickCount = download == null || download.isReceiving() ? 0 : offerWaitTickCount + 1;
   }
 
   /** Deletes the files, which no shard needs any more. */

@@ -84,6 +84,11 @@ public final class Predecessors {
     return areAvailable;
   }
 
+  /** Returns whether no node offers one of the requested checkpoints. */
+  public boolean hasUnavailableCheckpoint() {
+    return checkpoints.stream().anyMatch(FinalCheckpoint::isUnavailable);
+  }
+
   public void discardCorruptCheckpoints() {
     checkpoints.forEach(FinalCheckpoint::discardCorruptCopy);
   }

@@ -1,5 +1,7 @@
 package io.sealflow.worker.poison;
 
+import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.storage.journal.Journal;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
@@ -53,7 +55,10 @@ public final class PoisonRecords {
   private boolean hasCountedWrites;
   private boolean isVerificationDue;
 
-  /** See {@link io.sealflow.protocol.engine.CompiledPipeline#getIsolatedComponents}. */
+  /** The number of decisions when the replica last had neither a checkpoint nor stored output. */
+  private int emptyStartDecisionCount;
+
+  /** See {@link CompiledPipeline#getIsolatedComponents}. */
   private List<String> outputComponents = List.of();
 
   // The present run.
@@ -126,6 +131,19 @@ public final class PoisonRecords {
     skips = new Skips(context, decisions, file);
     hasCountedWrites = false;
     isVerificationDue = false;
+  }
+
+  /**
+   * Returns the program for the stored checkpoint, or null if the replica must copy a peer's. A
+   * replica that stores nothing has no output of any record, also if it has missed its decision.
+   */
+  public @Nullable ShardProgram selectProgram(CompiledPipeline deployed, Journal journal) {
+    if (store.getManifest() == null
+        && (context.getStage().mode().hasWrittenOutputs()
+            || context.getOutputLogs().stream().allMatch(log -> journal.getEndOffset(log) == 0))) {
+      emptyStartDecisionCount = context.getPoisonDecisions().size();
+    }
+    return ShardProgram.select(context, deployed, store.getManifest(), emptyStartDecisionCount);
   }
 
   public boolean hasNewDecision() {

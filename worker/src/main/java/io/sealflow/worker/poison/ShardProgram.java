@@ -30,13 +30,15 @@ public record ShardProgram(
    * Returns the program for a replica with the checkpoint {@code manifest}, or with none. Returns
    * null if the replica may have processed a record that has been the subject of a decision since.
    *
+   * @param initialKnownCount the number of decisions that a replica without a checkpoint has
+   *     followed in all its stored output
    * @throws IllegalStateException if {@code manifest} belongs to another pipeline
    */
-  public static @Nullable ShardProgram select(
-      ShardContext context, CompiledPipeline deployed, @Nullable Manifest manifest) {
+  static @Nullable ShardProgram select(
+      ShardContext context, CompiledPipeline deployed, @Nullable Manifest manifest, int initialKnownCount) {
     List<Decision> decisions = context.getPoisonDecisions();
     DecisionCounts counts =
-        manifest == null ? new DecisionCounts(0, 0) : countDecisions(context, manifest);
+        manifest == null ? new DecisionCounts(0, initialKnownCount) : countDecisions(context, manifest);
     int count = counts.appliedCount;
     if (!decisions.subList(counts.knownCount, decisions.size()).stream()
         .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()))) {
