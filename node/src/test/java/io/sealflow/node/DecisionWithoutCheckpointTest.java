@@ -2,11 +2,11 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import io.sealflow.protocol.batch.BatchBuilder;
-import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.simulator.SimulatedNode;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;

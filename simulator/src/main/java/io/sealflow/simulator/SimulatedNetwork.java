@@ -34,7 +34,7 @@ public final class SimulatedNetwork {
   private static final long MAX_REORDER_DELAY_NANOS = 200_000_000;
 
   /** A message on a link with limited bandwidth, whose first byte arrives at {@code startNanos}. */
-  private record Transfer(long startNanos, long startPosition) {}
+  private record Transfer(long startNanos, long startPosition, List<byte[]> frame) {}
 
   private static final class Link {
     final Queue<Transfer> transfers = new ArrayDeque<>(0);
@@ -95,11 +95,27 @@ public final class SimulatedNetwork {
 
   /**
    * Limits the bandwidth in one direction, unless it is {@link Long#MAX_VALUE}. Each message then
-   * has a frame of its own.
+   * has a frame of its own. The end of a limit also applies to the queued messages.
    */
   public void setBandwidth(int senderAddress, int receiverAddress, long bytesPerSecond) {
-    getLink(senderAddress, receiverAddress).nanosPerByte =
-        bytesPerSecond == Long.MAX_VALUE ? 0 : 1e9 / bytesPerSecond;
+    Link link = getLink(senderAddress, receiverAddress);
+    link.nanosPerByte = bytesPerSecond == Long.MAX_VALUE ? 0 : 1e9 / bytesPerSecond;
+    if (bytesPerSecond == Long.MAX_VALUE && !link.transfers.isEmpty()) {
+      flushTransfers(link, senderAddress, receiverAddress);
+    }
+  }
+
+  /** Moves the queued messages to one frame, so their scheduled arrivals deliver nothing. */
+  private void flushTransfers(Link link, int sender, int receiver) {
+    link.lastArrivalNanos =
+        Math.max(link.transfers.element().startNanos, simulation.getElapsedNanos());
+    List<byte[]> frame = new ArrayList<>();
+    for (Transfer transfer : link.transfers) {
+      frame.addAll(transfer.frame);
+      transfer.frame.clear();
+    }
+    link.transfers.clear();
+    scheduleArrival(link, sender, receiver, frame, link.lastArrivalNanos);
   }
 
   /**
@@ -252,12 +268,19 @@ public final class SimulatedNetwork {
     long startNanos =
         Math.max(
             link.lastArrivalNanos, getSendNanos(sender) + MIN_LATENCY_NANOS + link.extraDelayNanos);
-    link.transfers.add(new Transfer(startNanos, link.transferredBytes));
+    List<byte[]> frame = new ArrayList<>(List.of(encoded));
+    link.transfers.add(new Transfer(startNanos, link.transferredBytes, frame));
     link.transferredBytes += encoded.length;
     link.queuedBytes += encoded.length;
     link.lastArrivalNanos = startNanos + (long) Math.ceil(encoded.length * link.nanosPerByte);
-    simulation.scheduleAt(link.lastArrivalNanos, link.transfers::remove);
-    scheduleArrival(link, sender, receiver, List.of(encoded), link.lastArrivalNanos);
+    simulation.scheduleAt(
+        link.lastArrivalNanos,
+        () -> {
+          if (!frame.isEmpty()) {
+            link.transfers.remove();
+          }
+        });
+    scheduleArrival(link, sender, receiver, frame, link.lastArrivalNanos);
   }
 
   private void sendOutOfOrder(Link link, int sender, int receiver, byte[] encoded) {

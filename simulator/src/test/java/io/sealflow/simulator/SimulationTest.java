@@ -39,6 +39,22 @@ class SimulationTest {
   }
 
   @Test
+  void deliversQueuedMessagesOnceAndInOrderWhenABandwidthLimitEnds() {
+    Simulation simulation = createPair(1);
+    simulation.getNetwork().setBandwidth(0, 1, 10);
+    sendPings(simulation.getNode(0), 1, 100);
+    simulation.runFor(SECOND.multipliedBy(2));
+    assertThat(received).hasSizeBetween(1, 20);
+    simulation.getNetwork().setBandwidth(0, 1, Long.MAX_VALUE);
+    simulation.runFor(SECOND);
+    List<Integer> expected = IntStream.range(0, 100).boxed().toList();
+    assertThat(received).isEqualTo(expected);
+
+    simulation.runFor(Duration.ofMinutes(5));
+    assertThat(received).isEqualTo(expected);
+  }
+
+  @Test
   void cutsOneDirection() {
     Simulation simulation = createPair(1);
     simulation.getNetwork().cut(0, 1);

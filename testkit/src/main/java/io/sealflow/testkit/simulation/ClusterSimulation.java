@@ -1,8 +1,5 @@
 package io.sealflow.testkit.simulation;
 
-import java.util.function.IntSupplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
@@ -25,7 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -188,8 +188,7 @@ final class ClusterSimulation {
 
   void finishInputs() {
     workload.finishInputs();
-    waitBehindBacklog(
-        "the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
+    waitBehindBacklog("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
     List<AssignedTimeWriter> writers = workload.getAssigningWriters();
     if (!writers.isEmpty()) {
       waitUntil(
@@ -272,7 +271,9 @@ final class ClusterSimulation {
             IntStream.range(0, endIndexes.length)
                 .map(i -> Math.max(0, endIndexes[i] - inputs.get(i).getFirstUnresolvedIndex()))
                 .sum();
-    while (isOverloaded && !condition.getAsBoolean() && countBacklog.getAsInt() > OPERATIONS_PER_TIMEOUT) {
+    while (isOverloaded
+        && !condition.getAsBoolean()
+        && countBacklog.getAsInt() > OPERATIONS_PER_TIMEOUT) {
       int remainingCount = countBacklog.getAsInt() - OPERATIONS_PER_TIMEOUT;
       waitUntil(
           subject, () -> condition.getAsBoolean() || countBacklog.getAsInt() <= remainingCount);

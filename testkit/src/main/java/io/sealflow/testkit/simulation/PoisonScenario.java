@@ -118,7 +118,8 @@ final class PoisonScenario {
                 .mapToInt(input -> input.getOperations().size() - input.getFirstUnresolvedIndex())
                 .sum();
     while (countOperations.getAsInt() > 0) {
-      int remainingCount = Math.max(0, countOperations.getAsInt() - ClusterSimulation.OPERATIONS_PER_TIMEOUT);
+      int remainingCount =
+          Math.max(0, countOperations.getAsInt() - ClusterSimulation.OPERATIONS_PER_TIMEOUT);
       run.waitUntil("the producers' outcomes", () -> countOperations.getAsInt() <= remainingCount);
     }
   }

@@ -1,17 +1,17 @@
 package io.sealflow.worker.poison;
 
-import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.storage.journal.Journal;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.engine.CallbackPolicy;
+import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.PoisonRecordException;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
 import io.sealflow.protocol.topology.Stage;
+import io.sealflow.storage.journal.Journal;
 import io.sealflow.worker.arrival.ArrivalMessages;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import io.sealflow.worker.computed.ComputedLogs;

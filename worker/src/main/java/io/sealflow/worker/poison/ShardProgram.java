@@ -35,10 +35,15 @@ public record ShardProgram(
    * @throws IllegalStateException if {@code manifest} belongs to another pipeline
    */
   static @Nullable ShardProgram select(
-      ShardContext context, CompiledPipeline deployed, @Nullable Manifest manifest, int initialKnownCount) {
+      ShardContext context,
+      CompiledPipeline deployed,
+      @Nullable Manifest manifest,
+      int initialKnownCount) {
     List<Decision> decisions = context.getPoisonDecisions();
     DecisionCounts counts =
-        manifest == null ? new DecisionCounts(0, initialKnownCount) : countDecisions(context, manifest);
+        manifest == null
+            ? new DecisionCounts(0, initialKnownCount)
+            : countDecisions(context, manifest);
     int count = counts.appliedCount;
     if (!decisions.subList(counts.knownCount, decisions.size()).stream()
         .allMatch(decision -> decision.stoppedNodes().contains(context.node().node().id()))) {
