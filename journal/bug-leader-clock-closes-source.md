@@ -20,6 +20,9 @@ A later independent model-run test had three machines of four nodes each, one of
 **Fix.** The median is taken over each host's nodes, then over each zone's hosts, and then over the zones. Zones count because containers on one machine have different host names.
 It needs reports from two hosts and two zones, if the live nodes and the controllers have as many. The earlier of two medians is then never a single fast clock.
 
+**The fix stopped the clock.** An independent test of it put two controllers in one zone, and killed the third. The next leader waited for a report from the dead zone, so a source with an assigned time admitted no writer.
+Controllers that are not live now count only until a majority of them has reported.
+
 **Cost.** With two zones left, a slow machine that is alone in its zone delays what closes by the clock.
 
 **Test.** `ClusterClockTest`.

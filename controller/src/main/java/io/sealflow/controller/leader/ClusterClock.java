@@ -74,12 +74,16 @@ public final class ClusterClock {
         metadata.getNodes().stream().filter(NodeRecord::live).map(NodeRecord::spec).toList();
     List<NodeSpec> reportedNodes =
         liveNodes.stream().filter(node -> offsetsMillis.containsKey(node.id())).toList();
-    // A second controller runs, also if it is not yet recorded as live.
-    List<NodeSpec> expectedNodes =
+    List<NodeSpec> controllers =
         metadata.getNodes().stream()
-            .filter(node -> node.live() || (node.hasRole(NodeRole.CONTROLLER) && !node.draining()))
+            .filter(node -> node.hasRole(NodeRole.CONTROLLER) && !node.draining())
             .map(NodeRecord::spec)
             .toList();
+    // A majority of the controllers runs, also if it is not yet recorded as live.
+    List<NodeSpec> expectedNodes =
+        2 * controllers.stream().filter(reportedNodes::contains).count() > controllers.size()
+            ? liveNodes
+            : Stream.concat(liveNodes.stream(), controllers.stream()).toList();
     if (2 * reportedNodes.size() > liveNodes.size()
         && countUpToTwo(reportedNodes, NodeSpec::zone)
             == countUpToTwo(expectedNodes, NodeSpec::zone)

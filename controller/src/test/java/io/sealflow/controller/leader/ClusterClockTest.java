@@ -72,12 +72,41 @@ class ClusterClockTest {
     assertThat(clock.findTimeMillis()).hasValue(loop.getWallClockMillis());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void twoControllersOfOneMachineSetTheTimeWhileTheThirdIsDown(Naming naming) {
+    addNode(naming, 0, NodeRole.CONTROLLER, true);
+    addNode(naming, 0, NodeRole.CONTROLLER, true);
+    addNode(naming, 1, NodeRole.CONTROLLER, false);
+    ClusterClock clock = createClock();
+
+    nodes.subList(0, 2).forEach(node -> reportClock(clock, node));
+
+    assertThat(clock.findTimeMillis()).hasValue(loop.getWallClockMillis());
+  }
+
+  @Test
+  void leaderWaitsForAControllerThatIsNotYetRecordedAsLive() {
+    addNode(Naming.HOST_AND_ZONE, FAST_MACHINE, NodeRole.CONTROLLER, true);
+    addNode(Naming.HOST_AND_ZONE, 0, NodeRole.CONTROLLER, false);
+    addNode(Naming.HOST_AND_ZONE, 1, NodeRole.CONTROLLER, false);
+    ClusterClock clock = createClock();
+
+    reportClock(clock, nodes.getFirst());
+
+    assertThat(clock.findTimeMillis()).isEmpty();
+  }
+
   private void addNode(Naming naming, int machine) {
+    addNode(naming, machine, NodeRole.WORKER, true);
+  }
+
+  private void addNode(Naming naming, int machine, NodeRole role, boolean isLive) {
     int id = nodes.size() * MACHINE_COUNT + machine;
     String zone = naming == Naming.HOST ? "zone" : "zone-" + machine;
     String host = "host-" + (naming == Naming.ZONE ? id : machine);
-    NodeSpec spec = new NodeSpec(id, "node-" + id, zone, host, 0, 0, Set.of(NodeRole.WORKER));
-    nodes.add(new NodeRecord(spec, 1, true, false, 0));
+    NodeSpec spec = new NodeSpec(id, "node-" + id, zone, host, 0, 0, Set.of(role));
+    nodes.add(new NodeRecord(spec, 1, isLive, false, 0));
   }
 
   private ClusterClock createClock() {
