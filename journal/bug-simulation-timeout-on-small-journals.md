@@ -1,6 +1,6 @@
-# The simulation took a backlog on small journals for a stall
+# Open: simulated clusters with small journals miss the 60 s for progress
 
-**Found by** five new seeds at commit 0851d90f, all with journals of 160 to 288 KiB, which one seed in ten has. The checks were wrong, not the cluster.
+**Found by** five new seeds at commit 0851d90f, all with journals of 160 to 288 KiB, which one seed in ten has. None of them stops for good.
 
 | Seeds | Wait | What the trace shows |
 |---|---|---|
@@ -8,7 +8,10 @@
 | `--event-time` 8100072 | A new total | The second round of faults ended with a backlog of about 900 operations for each producer, who saved about 9 a second |
 | `--archive` 8100077, 8100119, 8100146 | A new total | The archive's faults continued during the wait. An injected stall lasts 40 s, logs are not truncated meanwhile, and the journals fill within seconds |
 
-**Fix.** With small journals, the timeout of these two waits applies to each 500 operations of the backlog that exists at their start, as it already did in the poison scenario. The backlog is finite, so the wait is too.
-If such a run has no total after 60 s of archive faults, the archive is healed, and the total is then required. Runs with ample journals keep the single timeout, also under archive faults. No seed that passed changes.
+**Rejected attempt.** Commit dd3e12e0 applied the timeout to each 500 operations of the backlog, and healed the archive after 60 s without a total. It was reverted, because it made the limit more lenient.
+With it, 8100077 and 8100146 passed, and the other three passed the wait at which they had failed.
 
-**Cost.** With small journals, the simulation no longer reports a throughput that is low but above 500 operations a minute, nor a stall that ends with the archive's faults.
+**Left to try.** Progress is promised only once faults end, so the scenario could end the archive's faults, including stalled requests, before the wait. The cause of the low throughput is not established.
+In 8100072, a stage whose sink held a quarter to a third of the journals lagged behind all others.
+
+**Reproduction.** `sealflow simulate` with these seeds at commit 0851d90f. There is no directed test.

@@ -130,7 +130,7 @@ final class ArchiveScenario {
       if (replacer != null) {
         replacer.start();
       }
-      runWithArchiveFaults(() -> run.runFaultRound(false, this::endArchiveFaults));
+      runWithArchiveFaults(() -> run.runFaultRound(false));
     }
     if (replacer != null) {
       replacer.restart();
@@ -188,10 +188,6 @@ final class ArchiveScenario {
     hasArchiveFaults = true;
     scheduleArchiveFault();
     action.run();
-    endArchiveFaults();
-  }
-
-  private void endArchiveFaults() {
     hasArchiveFaults = false;
     healArchive();
   }

@@ -22,10 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +32,6 @@ final class ClusterSimulation {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REPAIR_TIME = Duration.ofSeconds(8);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
-
-  /** The part of the producers' backlog that small journals must save per timeout. */
-  static final int OPERATIONS_PER_TIMEOUT = 500;
 
   private static final Duration INDEPENDENCE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -50,7 +44,6 @@ final class ClusterSimulation {
   private final FaultInjector faults;
   private final QuorumMonitor quorums;
   private final StepMonitor steps;
-  private final boolean isOverloaded;
   private int restoreCount;
   private TruncationMonitor truncations = new TruncationMonitor();
   private final List<BiConsumer<ClusterMetadata, MetadataChange>> metadataListeners =
@@ -67,7 +60,7 @@ final class ClusterSimulation {
     inputs = Workload.createInputs(pipeline, simulation.getRandom());
     quorums = new QuorumMonitor(simulation);
     steps = new StepMonitor(inputs);
-    isOverloaded = simulation.getRandom().nextInt(10) == 0;
+    boolean isOverloaded = simulation.getRandom().nextInt(10) == 0;
     int lookupCount =
         pipeline.variant().tableCount() > 0
             ? Math.max(0, simulation.getRandom().nextInt(-2, 4))
@@ -188,7 +181,7 @@ final class ClusterSimulation {
 
   void finishInputs() {
     workload.finishInputs();
-    waitBehindBacklog("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
+    waitUntil("the producers' outcomes", () -> workload.findUnresolvedInputs().isEmpty());
     List<AssignedTimeWriter> writers = workload.getAssigningWriters();
     if (!writers.isEmpty()) {
       waitUntil(
@@ -240,45 +233,10 @@ final class ClusterSimulation {
   }
 
   void runFaultRound(boolean losesNode) {
-    runFaultRound(losesNode, null);
-  }
-
-  /**
-   * Injects a round of faults, and requires a new total.
-   *
-   * @param healArchive ends the faults of the archive, which prevent truncation; null without any
-   */
-  void runFaultRound(boolean losesNode, @Nullable Runnable healArchive) {
     injectFaults(losesNode);
     waitUntil("an operator's call", () -> !workload.hasPendingOperatorCall());
     long healedMillis = workload.getEventTimeMillis();
-    BooleanSupplier hasTotal = () -> hasRowAfter(SimulatedPipeline.TOTALS, healedMillis);
-    if (isOverloaded && healArchive != null && !tryWaitUntil(hasTotal, PROGRESS_TIMEOUT)) {
-      LOGGER.debug("Healing the archive");
-      healArchive.run();
-    }
-    waitBehindBacklog("a new total", hasTotal);
-  }
-
-  /**
-   * Small journals limit the throughput, so the duration of the wait depends on the producers'
-   * present backlog. The timeout then applies to each {@link #OPERATIONS_PER_TIMEOUT} of it.
-   */
-  private void waitBehindBacklog(String subject, BooleanSupplier condition) {
-    int[] endIndexes = inputs.stream().mapToInt(input -> input.getOperations().size()).toArray();
-    IntSupplier countBacklog =
-        () ->
-            IntStream.range(0, endIndexes.length)
-                .map(i -> Math.max(0, endIndexes[i] - inputs.get(i).getFirstUnresolvedIndex()))
-                .sum();
-    while (isOverloaded
-        && !condition.getAsBoolean()
-        && countBacklog.getAsInt() > OPERATIONS_PER_TIMEOUT) {
-      int remainingCount = countBacklog.getAsInt() - OPERATIONS_PER_TIMEOUT;
-      waitUntil(
-          subject, () -> condition.getAsBoolean() || countBacklog.getAsInt() <= remainingCount);
-    }
-    waitUntil(subject, condition);
+    waitUntil("a new total", () -> hasRowAfter(SimulatedPipeline.TOTALS, healedMillis));
   }
 
   /** Requires sealed output without sequencers, and confluent output without controllers. */

@@ -41,6 +41,7 @@ final class PoisonScenario {
   private static final Pattern COMPONENT = Pattern.compile("component '(\\w+)'");
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_FAILING_CALL_COUNT = 6;
+  private static final int OPERATIONS_PER_TIMEOUT = 500;
 
   /** The time without faults after which the operator turns to the next remedy. */
   private static final Duration ESCALATION_DELAY = Duration.ofSeconds(20);
@@ -118,8 +119,7 @@ final class PoisonScenario {
                 .mapToInt(input -> input.getOperations().size() - input.getFirstUnresolvedIndex())
                 .sum();
     while (countOperations.getAsInt() > 0) {
-      int remainingCount =
-          Math.max(0, countOperations.getAsInt() - ClusterSimulation.OPERATIONS_PER_TIMEOUT);
+      int remainingCount = Math.max(0, countOperations.getAsInt() - OPERATIONS_PER_TIMEOUT);
       run.waitUntil("the producers' outcomes", () -> countOperations.getAsInt() <= remainingCount);
     }
   }
