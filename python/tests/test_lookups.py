@@ -97,14 +97,12 @@ sinks:
         with ThreadPoolExecutor(8) as executor:
             self.assertEqual(list(executor.map(count_characters, range(8))), [70_000_000] * 8)
 
-    def test_waiting_requests_of_many_connections_fit_the_gateway(self):
+    def open_connections(self, connection_count):
         _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (min(8192, max_file_count), max_file_count))
         credentials = self.directory / "credentials"
         context = ssl.create_default_context(cafile=credentials / "ca.pem")
         context.load_cert_chain(credentials / "admin.pem")
-        keys = [str(index).ljust(250, "x") for index in range(240)]
-        body = json.dumps({"keys": keys, "complete_before": "2100-01-01T00:00:00Z", "wait_ms": 30_000})
 
         def open_connection(_):
             connection = HTTPSConnection(urlsplit(self.urls[1]).netloc, context=context, timeout=TIMEOUT_SECONDS)
@@ -113,12 +111,30 @@ sinks:
             return connection
 
         with ThreadPoolExecutor(8) as executor:
-            connections = list(executor.map(open_connection, range(2500)))
+            return list(executor.map(open_connection, range(connection_count)))
+
+    def test_waiting_requests_of_many_connections_fit_the_gateway(self):
+        keys = [str(index).ljust(250, "x") for index in range(240)]
+        body = json.dumps({"keys": keys, "complete_before": "2100-01-01T00:00:00Z", "wait_ms": 30_000})
+        connections = self.open_connections(2500)
         for connection in connections:
             connection.request("POST", "/v1/sinks/totals/keys", body)
 
         self.assertEqual({connection.getresponse().status for connection in connections}, {503})
         self.assertIsNone(self.connect(self.urls[1]).open_table("totals").get("absent").record)
+
+    def test_long_waits_block_no_other_lookup(self):
+        plain_connection, *connections = self.open_connections(1201)
+        for connection in connections:
+            connection.request("GET", "/v1/sinks/totals/keys/a?complete_before=2100-01-01T00:00:00Z&wait_ms=30000")
+
+        with ThreadPoolExecutor(1) as executor:
+            first_wait = executor.submit(connections[0].getresponse)
+            plain_connection.request("GET", "/v1/sinks/totals/keys/absent")
+            self.assertEqual(plain_connection.getresponse().status, 200)
+            self.assertFalse(first_wait.done())
+        self.assertEqual(first_wait.result().status, 503)
+        self.assertEqual({connection.getresponse().status for connection in connections[1:]}, {503})
 
     def test_decimals_keep_every_digit(self):
         client, price = self.connect(), Decimal("9999999999999999.99")

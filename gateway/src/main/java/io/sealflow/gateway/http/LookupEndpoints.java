@@ -53,11 +53,16 @@ final class LookupEndpoints {
         throws IOException;
   }
 
+  private record KeyReservation(MemorySemaphore.Reservation reservation, long byteCount) {}
+
   private final SealflowClient client;
   private final MemorySemaphore keyMemory;
 
   /** For lookups of up to {@link #smallLookupBytes}, so that they do not wait behind large ones. */
   private final MemorySemaphore smallKeyMemory;
+
+  /** For lookups that may wait beyond the default, so that no other queues behind them. */
+  private final MemorySemaphore longWaitMemory;
 
   private final long smallLookupBytes;
   private final MemorySemaphore responseMemory;
@@ -72,14 +77,15 @@ final class LookupEndpoints {
     this.smallLookupBytes = smallLookupBytes;
     keyMemory = new MemorySemaphore(poolBytes, 0);
     smallKeyMemory = new MemorySemaphore(poolBytes, 0);
+    longWaitMemory = new MemorySemaphore(poolBytes, 0);
     this.responseMemory = responseMemory;
   }
 
   /** {@code values} has the text of each key field. */
   void lookUpKey(Request request, String sink, List<@Nullable String> values) throws IOException {
     request.authorizeSink(sink);
-    reserveKeyMemory(request, 1);
-    SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null));
+    KeyReservation memory = reserveKeyMemory(request, 1);
+    SinkTable table = openTable(request, sink, new BatchBody(null, null, null, null), memory);
     sendAnswers(
         request,
         table,
@@ -94,15 +100,16 @@ final class LookupEndpoints {
       throw new IllegalArgumentException(
           "the body of a lookup exceeds " + MAX_BODY_BYTES + " bytes");
     }
-    reserveKeyMemory(
-        request, Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
+    KeyReservation memory =
+        reserveKeyMemory(
+            request, Math.min(LookupMessages.MAX_KEY_COUNT, 1 + request.countBodyBytes(',')));
     BatchBody body = request.readJson(BatchBody.class);
     JsonNode keys = body.keys;
     if (keys == null || !keys.isArray() || keys.size() > LookupMessages.MAX_KEY_COUNT) {
       throw new IllegalArgumentException(
           "a lookup needs \"keys\": a list of at most " + LookupMessages.MAX_KEY_COUNT + " keys");
     }
-    SinkTable table = openTable(request, sink, body);
+    SinkTable table = openTable(request, sink, body, memory);
     Schema keySchema = table.getKeySchema();
     sendAnswers(
         request,
@@ -113,13 +120,26 @@ final class LookupEndpoints {
   }
 
   /** Includes the answers that {@link LookupMemory} does not reserve. */
-  private void reserveKeyMemory(Request request, int keyCount) {
+  private KeyReservation reserveKeyMemory(Request request, int keyCount) {
     long byteCount =
         Math.max(Request.CHUNK_BYTES, BYTES_PER_KEY * keyCount)
             + COPIES_PER_BODY_BYTE * request.getBodyLength();
     MemorySemaphore.Reservation small =
         byteCount <= smallLookupBytes ? smallKeyMemory.tryReserveBytes(byteCount) : null;
-    request.addReservation(small != null ? small : keyMemory.reserveBytes(byteCount));
+    MemorySemaphore.Reservation reservation =
+        small != null ? small : keyMemory.reserveBytes(byteCount);
+    request.addReservation(reservation);
+    return new KeyReservation(reservation, byteCount);
+  }
+
+  /** Moves {@code memory} to {@link #longWaitMemory}, and returns false if that has no room. */
+  private boolean tryAdmitLongWait(Request request, KeyReservation memory) {
+    MemorySemaphore.Reservation moved = longWaitMemory.tryReserveBytes(memory.byteCount);
+    if (moved != null) {
+      request.addReservation(moved);
+      memory.reservation.shrinkTo(0);
+    }
+    return moved != null;
   }
 
   private void sendAnswers(Request request, SinkTable table, List<?> keys, AnswerWriter writer)
@@ -166,7 +186,7 @@ final class LookupEndpoints {
    * Returns the table of {@code sink}, with the requirements of {@code body} and the parameters.
    * Each whole second of the wait for memory counts towards {@code wait_ms}.
    */
-  private SinkTable openTable(Request request, String sink, BatchBody body) {
+  private SinkTable openTable(Request request, String sink, BatchBody body, KeyReservation memory) {
     long waitMillis =
         body.waitMs != null
             ? body.waitMs
@@ -176,6 +196,9 @@ final class LookupEndpoints {
           "wait_ms must be a number from 0 to " + MAX_WAIT_MILLIS + ", but is " + waitMillis);
     }
     long remainingMillis = Math.max(0, waitMillis - 1000 * request.getAge().toSeconds());
+    if (remainingMillis > DEFAULT_WAIT_MILLIS && !tryAdmitLongWait(request, memory)) {
+      remainingMillis = DEFAULT_WAIT_MILLIS;
+    }
     String cursor = body.cursor != null ? body.cursor : request.getParameter("cursor");
     String time =
         body.completeBefore != null ? body.completeBefore : request.getParameter("complete_before");
