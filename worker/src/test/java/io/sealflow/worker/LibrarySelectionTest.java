@@ -79,7 +79,7 @@ class LibrarySelectionTest {
 
     assertThat(cluster.getAlarms())
         .hasSizeGreaterThanOrEqualTo(2)
-        .allMatch(text -> text.endsWith("before the restart"));
+        .allMatch(text -> text.contains("before the restart. If two replicas"));
     assertThat(cluster.getRows(STAGE)).allMatch(row -> row.id() >= 0);
   }
 
