@@ -35,3 +35,66 @@ Bytes and segments are totals of the whole run, with the journals' preallocation
 - **No single change lowers the CPU time by more than its noise**, which is about 0.4 cores. Together they take 7.8 cores instead of 8.3, by the medians, and the ranges overlap.
 - Only the probes and polls show by themselves: 11% fewer segments.
 - The bytes fall by 4% against the release, and by 8% against `6c7d3edb`, in steps that are within the noise. On nine servers at twice the rate they fell by 30%. This run is short, so the preallocation and the first checkpoints weigh more.
+
+## Recovery, a saturated link and an open storm
+
+These ran in three rounds on the same kind of machine, each in its own network namespace, and all were verified. The host withheld at most 44 CPU-seconds in four minutes.
+Each change follows its parent commit in the tables. Older builds got the corrections of `bench` from `a2753676` and `abd06544`, so that all have the same load generator.
+
+### A power loss
+
+The [command of the recovery](power-loss-recovery.md#runs-on-an-idle-machine) ran with `--duration 60` on 16 cores, beside another such run. The load ends 54 s after the restart.
+A run with an asterisk had the lighter open storm beside it instead. **Those are the three fastest, so they are not comparable.**
+
+| Commit | Change | Current after the restart, s | Checkpoints copied | CPU-seconds of the ingest processes in their first 40 s |
+|---|---|---|---|---|
+| `125aedde` | Release 0.4.0 | over 54, 31\*, 46 | 703, 305\*, 708 | 233, 187\*, 225 |
+| `a2753676` | | over 54, 53, 45 | 414, 475, 387 | 238, 232, 226 |
+| `1ad1be65` | No copy from a worker that is catching up | 52, over 54, 40 | 313, 286, 195 | 225, 237, 210 |
+| `e74cc832` | Bounded evaluations of a span | over 54, 39, 40 | 226, 171, 226 | 235, 218, 216 |
+| `eab9bbfc` | | 44, 40, 36 | 148, 198, 219 | 224, 223, 203 |
+| `8cfbd843` | A backlog's spans are shared with SEAL stages | 43, 41, 41 | 303, 173, 289 | 220, 219, 209 |
+| `85fb9be8` | Replays are served by their density | 36\*, 48, 35\* | 95\*, 260, 77\* | 211\*, 223, 202\* |
+
+- **No single change shortens the recovery by more than the noise.** `8cfbd843` is no faster than its parent, and copied more in two runs.
+- Only `1ad1be65` shows by itself: a third fewer copies, by the medians. The ingest processes' CPU time does not show the evaluations that `e74cc832` saves.
+- All servers together took 546 to 598 of the 640 CPU-seconds, in every build.
+
+### A saturated link
+
+Three controllers, ingest nodes and workers ran as processes, with their data on tmpfs. `bench --cluster DIRECTORY --rate 900000 --warm-up 20 --duration 50 --time-scale 3600` reached them through a veth pair, and shared six cores with them.
+It offered about 385 Mbit/s. From second 20 to 50, `tbf rate 200mbit burst 256k latency 50ms` limited its side. The five builds ran at the same time.
+
+| Commit | Change | Longest wait for an acknowledgement, s | Median of each second's longest, under the limit | Latest output, s |
+|---|---|---|---|---|
+| `125aedde` | Release 0.4.0 | 9.2, 8.4, 8.8 | 3.7, 4.9, 5.1 | 21.1, 21.4, 20.7 |
+| `0da85a89` | | 7.0, 8.6, 8.9 | 4.7, 5.0, 6.0 | 20.6, 20.3, 21.2 |
+| `5b34ac5e` | The send window | 1.6, 1.3, 1.4 | 0.7, 0.8, 0.9 | 16.9, 17.3, 17.0 |
+| `f4964140` | | 1.3, 1.3, 1.5 | 0.8, 0.8, 0.8 | 17.2, 16.5, 17.0 |
+| `eb921dd1` | The base delay is measured by draining | **2.2, 1.9, 1.9** | 1.1, 1.0, 1.1 | 17.8, 16.9, 17.5 |
+
+Every build sent 192 Mbit/s under the limit, and none had an election. The window shortens the longest wait to a sixth.
+**`eb921dd1` lengthens it by 0.6 s**, and one run missed the target of 2 s. That commit [fixes a bug](bug-higher-latency-throttles-producers.md#second-fix-measuring-the-path), so it stays.
+
+### 5,000 producers open
+
+The [case](open-storm.md) ran on six cores.
+
+| Commit | Change | Peak lateness, s | Time until all are open, s |
+|---|---|---|---|
+| `125aedde` | Release 0.4.0 | 11.6, 6.6, 11.7 | 10, 10, 9 |
+| `b97227bf` | | 16.2, 10.0, 6.1 | 12, 10, 8 |
+| `1ee38a46` | Admission follows the writers' contact | 2.5, 2.7, 3.0 | **11, 14, 17** |
+
+In the first run of `b97227bf`, 544 producers failed, so the seconds with their failed sends could not be verified. No other run had a failure, and none had an election.
+
+## Not measured by themselves
+
+| Changes | Why |
+|---|---|
+| `53b303d7` and `5dc1204f`: flushed pieces and spaced checkpoints | They need a throttled disk for each zone, which these rounds did not set up. [One or two runs](send-window.md#results) on a busy machine are all the evidence |
+| The send window under a limit of the disk or the cores | The same: one or two runs, with other changes |
+| `97704ebc`, `bd8cb434`, `a0822c6b` and the rationed moves of `eab9bbfc`: relays, slow servers and moves | Their faults showed on hundreds of machines. The [runs on 500](where-the-time-goes.md#second-table) measured them together, and only once for each build |
+| What `eab9bbfc`, `8cfbd843` and later changes gain when ingest nodes are added | That case [still fails on processes](ingest-scale-out.md), and was not run for each commit. The later changes have only simulated figures |
+| Any change on nine servers, or with `main` on many machines | The pairs there compare only the first and the last build. On one machine, packets cost less and a power loss keeps the page cache |
+| Changes without a row in the steady state, such as `c7094d8a`, `628ce169` and `f0ab27af` | Each is contained in the next row, with others |

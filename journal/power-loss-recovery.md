@@ -72,7 +72,7 @@ The command above at `--rate 800000` with 48 producers, `--warm-up 25 --duration
 
 A first round is omitted: the host withheld 12 to 35% of the CPU time, no version caught up under load, and two runs were ended before their verification.
 
-**The changes remove work, but no gain in time is shown here**, because this size caught up before them too. They have not been timed separately on processes. The remaining copies begin when the light stages are current.
+**The changes remove work, but no gain in time is shown here**, because this size caught up before them too. [Timed separately](gains-by-change.md#a-power-loss), none shows one either. The remaining copies begin when the light stages are current.
 
 ## What stands in the way of 24 s
 

@@ -133,7 +133,7 @@ Only the first run on the new machine was overloaded, so the last rows do not sh
 
 | Target | Result | Obstacle |
 |---|---|---|
-| At twice the capacity: no wait of 2 s, no election | **Missed.** 2.0 to 4.0 s instead of 8 to 25, and one election in three runs | [Checkpoints and Raft share the saturated disk](send-window.md) |
+| At twice the capacity: no wait of 2 s, no election | **Missed.** 2.0 to 4.0 s instead of 8 to 25, and one election in three runs. [A link alone](gains-by-change.md#a-saturated-link): 1.9 to 2.2 s instead of 8.4 to 9.2 | [Checkpoints and Raft share the saturated disk](send-window.md) |
 | `pivara` on nine servers: half the cores | **Missed.** 6% fewer, by the medians | All [frames between servers](server-messages.md) cost about 3 cores, and the tunnel 3. The rest is spread over 1,296 shard replicas that each get little input at a time. With `--shards 4`, one run took 19.8 cores against 25.0 before it, with no worse latency than that. The default stays, because no rule can tell before there is data whether one stage needs all workers |
 | 1.3 bytes written for each byte | **Missed.** 2.5 instead of 3.6 | [Checkpoints of the cards](disk-writes.md), whose age a recovery pays for |
 | `main`: no worse than `25aab069` | Met on [one machine](append-cost.md); not compared on many | |
