@@ -361,10 +361,12 @@ public final class SealflowClient implements AutoCloseable {
   }
 
   private SinkConsumers createConsumers() {
+    ControllerClient controller = getControllerClient();
     FeedClient feeds =
         getService(
-            FeedClient.class, () -> FeedClient.createForConsumers(loop, network, getMetadata()));
-    return new SinkConsumers(loop, feeds, getMetadata(), getControllerClient(), clusterId);
+            FeedClient.class,
+            () -> FeedClient.createForConsumers(loop, network, getMetadata(), controller));
+    return new SinkConsumers(loop, feeds, getMetadata(), controller, clusterId);
   }
 
   private void handleRefusal(String reason) {

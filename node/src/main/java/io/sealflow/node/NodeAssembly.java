@@ -282,7 +282,8 @@ public final class NodeAssembly {
   private Feeds getFeeds() {
     if (feedClient == null) {
       LogLocator locator = getMetadata().createLogLocator(context.node().zone());
-      feedClient = new FeedClient(context.loop(), context.network(), locator);
+      feedClient =
+          new FeedClient(context.loop(), context.network(), locator, agent.getControllerClient());
     }
     return feedClient;
   }

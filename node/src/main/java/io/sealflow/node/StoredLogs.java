@@ -144,6 +144,11 @@ final class StoredLogs implements CommittedLogs {
   }
 
   @Override
+  public long getWriterSegment(LogId log) {
+    return Arrays.stream(roles).mapToLong(role -> role.getWriterSegment(log)).max().orElse(0);
+  }
+
+  @Override
   public @Nullable LogDependency findCuts(LogGroup group) {
     for (CommittedLogs role : roles) {
       LogDependency cuts = role.findCuts(group);

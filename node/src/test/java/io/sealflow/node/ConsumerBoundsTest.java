@@ -166,15 +166,33 @@ class ConsumerBoundsTest {
     return receiver != 3 || sender == process.getAddress() || (sender >= 0 && sender <= 3);
   }
 
-  @Test
-  void catchesUpWithoutControllersAndOneReplica() {
+  /** Node 3 is the log's writer. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void catchesUpWithoutControllersAndOneReplica(int replicaNodeId) {
     pipeline.produceRecords(producer, 2);
     pipeline.waitFor(client.openConsumer(CONSUMER)).close();
-    IntStream.rangeClosed(0, 3).forEach(nodeId -> simulation.getNode(nodeId).crash());
+    IntStream.of(0, 1, 2, replicaNodeId).forEach(nodeId -> simulation.getNode(nodeId).crash());
 
     SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
 
     assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).containsExactly(0L, 1L);
+  }
+
+  /** The silent writer and controllers might have continued the log on added nodes. */
+  @Test
+  void readsWithoutControllersAndTheWriterButCatchesUpOnlyWithOneOfThem() {
+    pipeline.produceRecords(producer, 2);
+    pipeline.waitFor(client.openConsumer(CONSUMER)).close();
+    IntStream.rangeClosed(0, 3).forEach(simulation.getNetwork()::isolate);
+
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
+
+    assertThat(pipeline.readIds(consumer, ids -> ids.size() == 2)).containsExactly(0L, 1L);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(consumer.hasCaughtUp()).isFalse();
+    IntStream.rangeClosed(0, 2).forEach(simulation.getNetwork()::reconnect);
+    assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).isEmpty();
   }
 
   @Test

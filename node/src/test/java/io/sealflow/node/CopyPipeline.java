@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -57,6 +58,14 @@ final class CopyPipeline {
 
   CopyPipeline(
       Simulation simulation, JournalSettings settings, int dataNodeCount, NodeRole... dataRoles) {
+    this(simulation, settings, dataNodeCount, _ -> dataRoles);
+  }
+
+  CopyPipeline(
+      Simulation simulation,
+      JournalSettings settings,
+      int dataNodeCount,
+      IntFunction<NodeRole[]> rolesByNodeId) {
     this.simulation = simulation;
     cluster =
         new AssembledCluster(
@@ -66,7 +75,7 @@ final class CopyPipeline {
                     id ->
                         id < 3
                             ? Simulation.createNodeSpec(id, NodeRole.CONTROLLER)
-                            : Simulation.createNodeSpec(id, dataRoles))
+                            : Simulation.createNodeSpec(id, rolesByNodeId.apply(id)))
                 .toList(),
             WorkerSettings.DEFAULT,
             settings);

@@ -70,6 +70,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   private final NodeContext node;
   private final ClusterMetadata metadata;
   private final Feeds feeds;
+  private final LogWriter.Factory writers;
   private final Supplier<@Nullable CompiledPipeline> pipelineSupplier;
   private final Disk shardsDirectory;
   private final WorkerResources resources;
@@ -97,6 +98,7 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
     this.node = node;
     this.metadata = metadata;
     this.feeds = feeds;
+    this.writers = writers;
     this.pipelineSupplier = pipelineSupplier;
     shardsDirectory = node.disk().openDirectory(SHARDS_DIRECTORY);
     ShardScheduler scheduler = new ShardScheduler(node.loop());
@@ -170,6 +172,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public long getStoredOffset(LogId log) {
     return resources.computedLogs().getStoredOffset(log);
+  }
+
+  @Override
+  public long getWriterSegment(LogId log) {
+    return writers.getWriterSegment(log);
   }
 
   @Override

@@ -80,6 +80,7 @@ public final class LogCoordinator implements LogCloser {
     }
     setHandlers();
     new ClosedRegionService(context, admission);
+    new LogLocationService(context);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.NODE)) {

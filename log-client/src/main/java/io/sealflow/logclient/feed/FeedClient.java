@@ -1,5 +1,6 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.logclient.feed.LogRoutes.Review;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
@@ -73,22 +74,29 @@ public final class FeedClient implements Feeds {
   private long roundCount;
   private boolean isFlushScheduled;
 
-  /** Creates the client of a node. */
+  /** Creates a client that cannot ask the leader to confirm the end of a log. */
   public FeedClient(EventLoop loop, Network network, LogLocator locator) {
-    this(loop, network, locator, FailoverPolicy.ENTRIES, timeline -> true);
+    this(loop, network, locator, null);
+  }
+
+  /** Creates the client of a node. */
+  public FeedClient(
+      EventLoop loop, Network network, LogLocator locator, @Nullable ControllerClient controller) {
+    this(loop, network, locator, controller, FailoverPolicy.ENTRIES, timeline -> true);
   }
 
   private FeedClient(
       EventLoop loop,
       Network network,
       LogLocator locator,
+      @Nullable ControllerClient controller,
       FailoverPolicy entriesPolicy,
       Predicate<TimelineId> isKnown) {
     this.entriesPolicy = entriesPolicy;
     this.loop = loop;
     this.network = network;
     this.locator = locator;
-    endQueries = new LogEndQueries(loop, network, locator);
+    endQueries = new LogEndQueries(loop, network, locator, controller);
     // A server may still hold streams of this node's previous process.
     nextId = loop.getRandom().nextLong(1L << 48);
     network.setHandler(
@@ -116,11 +124,12 @@ public final class FeedClient implements Feeds {
    * outlive a restore of the cluster, so it reads only from timelines that {@code metadata} has.
    */
   public static FeedClient createForConsumers(
-      EventLoop loop, Network network, ClusterMetadata metadata) {
+      EventLoop loop, Network network, ClusterMetadata metadata, ControllerClient controller) {
     return new FeedClient(
         loop,
         network,
         metadata.createLogLocator(null),
+        controller,
         FailoverPolicy.CONSUMER,
         timeline -> Timeline.isKnown(metadata, timeline));
   }

@@ -69,8 +69,8 @@ public interface Feeds {
 
   /**
    * Passes the ends of the logs of an output, or of cuts, to {@code onEnds}, by log index, once two
-   * replicas of each have reported them. That happens only while the output's pipeline version is
-   * active.
+   * replicas of each have reported them, and it is confirmed that the log has not left them. That
+   * happens only while the output's pipeline version is active.
    *
    * @return cancels the query
    */

@@ -1,15 +1,15 @@
 package io.sealflow.logclient.feed;
 
+import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.feed.FeedMessages.GetLogEnds;
+import io.sealflow.protocol.feed.FeedMessages.GetLogLocations;
 import io.sealflow.protocol.feed.FeedMessages.LogEnds;
 import io.sealflow.protocol.feed.LogLocator;
 import io.sealflow.protocol.id.LogGroup;
-import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.Replication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,50 +18,62 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Implements {@link Feeds#queryEnds}. An entry is stored on a quorum, but one replica that knows of
- * its commit can deliver it. So a committed offset is a log's end only once every replica has
- * reported, or once it covers all that a quorum had stored.
- */
+/** Implements {@link Feeds#queryEnds}: collects {@link LogEndReports} until each log has an end. */
 final class LogEndQueries {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(320);
 
-  /** The highest committed and the lowest stored offset that a replica has reported. */
-  private record Report(long committedOffset, long storedOffset) {
-    Report mergeWith(Report other) {
-      return new Report(
-          Math.max(committedOffset, other.committedOffset),
-          Math.min(storedOffset, other.storedOffset));
+  /** The leader's answer costs a commit, so the other nodes get two rounds before this one. */
+  private static final Duration LEADER_ROUND_DELAY = MIN_RETRY_DELAY.multipliedBy(4);
+
+  private static final class Query {
+    final long id;
+    final LogGroup group;
+    final boolean includesStopped;
+    final Consumer<long[]> onEnds;
+
+    /** By log index. */
+    final List<LogEndReports> logs = new ArrayList<>();
+
+    EventLoop.@Nullable Timer leaderCall;
+
+    Query(long id, LogGroup group, boolean includesStopped, Consumer<long[]> onEnds) {
+      this.id = id;
+      this.group = group;
+      this.includesStopped = includesStopped;
+      this.onEnds = onEnds;
     }
   }
-
-  /** {@code reports} is indexed by log index and node id. */
-  private record Query(
-      LogGroup group,
-      boolean includesStopped,
-      List<Map<Integer, Report>> reports,
-      Consumer<long[]> onEnds) {}
 
   private final EventLoop loop;
   private final Network network;
   private final LogLocator locator;
+  private final @Nullable ControllerClient controller;
   private final Map<Long, Query> queries = new HashMap<>();
 
-  LogEndQueries(EventLoop loop, Network network, LogLocator locator) {
+  LogEndQueries(
+      EventLoop loop, Network network, LogLocator locator, @Nullable ControllerClient controller) {
     this.loop = loop;
     this.network = network;
     this.locator = locator;
+    this.controller = controller;
     network.setHandler(LogEnds.class, this::handleReply);
   }
 
   EventLoop.Timer startQuery(
       long queryId, LogGroup group, boolean includesStopped, Consumer<long[]> onEnds) {
-    queries.put(queryId, new Query(group, includesStopped, new ArrayList<>(), onEnds));
+    queries.put(queryId, new Query(queryId, group, includesStopped, onEnds));
     sendRequests(queryId, MIN_RETRY_DELAY);
-    return () -> queries.remove(queryId);
+    return () -> removeQuery(queryId);
+  }
+
+  private void removeQuery(long queryId) {
+    Query query = queries.remove(queryId);
+    if (query != null && query.leaderCall != null) {
+      query.leaderCall.cancel();
+    }
   }
 
   private void sendRequests(long queryId, Duration retryDelay) {
@@ -70,66 +82,82 @@ final class LogEndQueries {
       return;
     }
     // A resharding adds logs, and ends those that have been reported.
-    while (query.reports.size() < locator.getLogCount(query.group)) {
-      query.reports.add(new HashMap<>());
+    while (query.logs.size() < locator.getLogCount(query.group)) {
+      query.logs.add(new LogEndReports(query.group.getLog(query.logs.size()), locator, network));
     }
-    getPendingLogs(query).stream()
-        .flatMap(log -> locator.getLastReplicaNodes(log).stream())
+    if (query.logs.stream().anyMatch(LogEndReports::hasReports) && completeQuery(query)) {
+      // New metadata has completed the reports.
+      return;
+    }
+    query.logs.stream()
+        .flatMap(LogEndReports::streamAwaitedNodes)
         .distinct()
         .forEach(nodeId -> network.getPeer(nodeId).send(new GetLogEnds(queryId, query.group)));
+    if (retryDelay.compareTo(LEADER_ROUND_DELAY) >= 0
+        && query.logs.stream().anyMatch(LogEndReports::needsLeader)) {
+      callLeader(query);
+    }
     Duration nextDelay = Collections.min(List.of(retryDelay.multipliedBy(2), MAX_RETRY_DELAY));
     loop.schedule(retryDelay, () -> sendRequests(queryId, nextDelay));
   }
 
-  private List<LogId> getPendingLogs(Query query) {
-    return IntStream.range(0, query.reports.size())
-        .mapToObj(query.group::getLog)
-        .filter(log -> locator.findEndOffset(log).isEmpty())
-        .filter(log -> !isEndKnown(query.reports.get(log.index())))
-        .toList();
-  }
-
-  private static boolean isEndKnown(Map<Integer, Report> reports) {
-    if (reports.size() < Replication.QUORUM) {
-      return false;
+  private void callLeader(Query query) {
+    if (controller == null || query.leaderCall != null) {
+      return;
     }
-    long committedOffset = getCommittedOffset(reports);
-    long coveredCount =
-        reports.values().stream().filter(report -> report.storedOffset <= committedOffset).count();
-    return coveredCount >= Replication.QUORUM || reports.size() >= Replication.REPLICA_COUNT;
+    query.leaderCall =
+        controller.call(
+            new GetLogLocations(query.group),
+            ControllerClient.NO_TIMEOUT,
+            reply -> {
+              query.leaderCall = null;
+              if (hasLogCount(query, reply.logs().size())) {
+                for (int logIndex = 0; logIndex < query.logs.size(); logIndex++) {
+                  query.logs.get(logIndex).setLeaderLocation(reply.logs().get(logIndex));
+                }
+                completeQuery(query);
+              }
+            },
+            failure -> query.leaderCall = null);
   }
 
-  private static long getCommittedOffset(Map<Integer, Report> reports) {
-    return reports.values().stream().mapToLong(Report::committedOffset).max().orElseThrow();
+  private boolean hasLogCount(Query query, int logCount) {
+    return logCount == query.logs.size() && logCount == locator.getLogCount(query.group);
   }
 
   private void handleReply(Peer peer, LogEnds reply) {
     Query query = queries.get(reply.queryId());
-    if (query == null
-        || reply.endOffsets().length != query.reports.size()
-        || locator.getLogCount(query.group) != query.reports.size()) {
+    if (query == null || !hasLogCount(query, reply.endOffsets().length)) {
       return;
     }
     long[] endOffsets =
         query.includesStopped
             ? Objects.requireNonNullElse(reply.stoppedEndOffsets(), reply.endOffsets())
             : reply.endOffsets();
-    for (int logIndex = 0; logIndex < query.reports.size(); logIndex++) {
+    long[] epochs = reply.epochs();
+    long[] writerSegments = reply.writerSegments();
+    for (int logIndex = 0; logIndex < endOffsets.length; logIndex++) {
+      LogEndReports log = query.logs.get(logIndex);
       if (endOffsets[logIndex] != FeedMessages.UNAVAILABLE) {
-        Report report = new Report(endOffsets[logIndex], reply.storedOffsets()[logIndex]);
-        query.reports.get(logIndex).merge(peer.getNodeId(), report, Report::mergeWith);
+        long epoch = epochs == null ? Long.MAX_VALUE : epochs[logIndex];
+        log.addReplicaReport(
+            peer.getNodeId(), endOffsets[logIndex], reply.storedOffsets()[logIndex], epoch);
+      }
+      if (writerSegments != null) {
+        log.addWriterReport(writerSegments[logIndex]);
       }
     }
-    if (getPendingLogs(query).isEmpty()) {
-      queries.remove(reply.queryId());
-      query.onEnds.accept(
-          IntStream.range(0, query.reports.size())
-              .mapToLong(
-                  index ->
-                      locator
-                          .findEndOffset(query.group.getLog(index))
-                          .orElseGet(() -> getCommittedOffset(query.reports.get(index))))
-              .toArray());
+    completeQuery(query);
+  }
+
+  /** Passes on the ends if all are known, and returns whether they are. */
+  private boolean completeQuery(Query query) {
+    if (!query.logs.stream().allMatch(log -> log.findEndOffset().isPresent())) {
+      return false;
     }
+    removeQuery(query.id);
+    query.onEnds.accept(
+        query.logs.stream().mapToLong(log -> log.findEndOffset().orElseThrow()).toArray());
+    return true;
   }
 }

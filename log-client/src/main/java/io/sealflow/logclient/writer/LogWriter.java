@@ -18,6 +18,14 @@ public interface LogWriter {
     default long getWrittenEpoch(LogId log) {
       return 0;
     }
+
+    /**
+     * Returns the number of the segment of {@code log} that a writer of this factory writes and has
+     * not asked to leave, or 0.
+     */
+    default long getWriterSegment(LogId log) {
+      return 0;
+    }
   }
 
   /** Receives the progress of a writer. */

@@ -69,6 +69,15 @@ public final class LogWriters implements LogWriter.Factory {
     return writtenEpochs.getOrDefault(log, 0L);
   }
 
+  @Override
+  public long getWriterSegment(LogId log) {
+    long segmentNumber = 0;
+    for (QuorumWriter writer : writersById.values()) {
+      segmentNumber = Math.max(segmentNumber, writer.getWriterSegment(log));
+    }
+    return segmentNumber;
+  }
+
   void recordEpoch(LogId log, long epoch) {
     writtenEpochs.merge(log, epoch, Math::max);
   }

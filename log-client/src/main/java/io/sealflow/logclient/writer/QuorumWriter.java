@@ -243,6 +243,11 @@ public final class QuorumWriter implements LogWriter {
     cancelCall();
   }
 
+  /** Returns 0 once a roll has been requested, because it may already have happened. */
+  long getWriterSegment(LogId log) {
+    return phase == Phase.WRITING && getLog().equals(log) ? segmentNumber : 0;
+  }
+
   void handleAcknowledgement(int nodeId, Acknowledgement acknowledgement) {
     if (!isCommitting() || acknowledgement.segmentNumber() != segmentNumber) {
       return;

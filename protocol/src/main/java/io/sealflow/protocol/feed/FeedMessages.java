@@ -1,5 +1,6 @@
 package io.sealflow.protocol.feed;
 
+import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.TimelineId;
 import io.sealflow.protocol.wire.Checksums;
@@ -24,6 +25,9 @@ public final class FeedMessages implements MessageCatalog {
 
   /** In {@link ProbeReply}, a log that the server cannot serve from the probed offset. */
   public static final long UNAVAILABLE = -1;
+
+  /** The feature level from which a reader confirms which replicas hold the end of a log. */
+  public static final int LOCATION_CONFIRMATION_LEVEL = 5;
 
   /** Offsets in some logs of a group, in ascending order of log index. */
   public record Positions(LogGroup group, int[] logIndexes, long[] offsets) {
@@ -180,12 +184,38 @@ public final class FeedMessages implements MessageCatalog {
    * the end of the entries that the server may have acknowledged.
    *
    * @param stoppedEndOffsets null, or {@code endOffsets} with the ends of stopped replicas too
+   * @param epochs the latest epoch that the server knows as a replica of each written log
+   * @param writerSegments the number of the segment that the server writes and has not asked to
+   *     leave, or 0
    */
   @MessageType(id = 307)
   public record LogEnds(
       long queryId,
       long[] endOffsets,
       long[] storedOffsets,
-      @SinceRevision(value = 5, isOptional = true) long @Nullable [] stoppedEndOffsets)
+      @SinceRevision(value = 5, isOptional = true) long @Nullable [] stoppedEndOffsets,
+      @SinceRevision(value = LOCATION_CONFIRMATION_LEVEL, isOptional = true)
+          long @Nullable [] epochs,
+      @SinceRevision(value = LOCATION_CONFIRMATION_LEVEL, isOptional = true)
+          long @Nullable [] writerSegments)
       implements Message {}
+
+  /** Asks the leader where the logs of {@code group} continue, as of a new commit. */
+  @SinceRevision(LOCATION_CONFIRMATION_LEVEL)
+  @MessageType(id = 308, senders = Role.CONSUMER, allowsSinkReaders = true)
+  public record GetLogLocations(LogGroup group) implements ControlRequest<LogLocations> {
+    @Override
+    public Class<LogLocations> getReplyType() {
+      return LogLocations.class;
+    }
+  }
+
+  /**
+   * By log index, where each log continues. It is empty unless the group holds cuts or is an output
+   * of the active pipeline version.
+   */
+  public record LogLocations(List<LogLocation> logs) {}
+
+  /** The number of a log's last segment, or 0 without one, and the nodes that hold its end. */
+  public record LogLocation(long segmentNumber, List<Integer> nodeIds) {}
 }

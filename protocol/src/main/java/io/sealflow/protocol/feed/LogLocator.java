@@ -2,8 +2,10 @@ package io.sealflow.protocol.feed;
 
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.log.WrittenLog;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a reader, from the cluster's metadata, which nodes store which entries. */
 public interface LogLocator {
@@ -40,6 +42,16 @@ public interface LogLocator {
   /** Returns the ids of the nodes that hold the end of {@code log}. Empty if there is none yet. */
   default List<Integer> getLastReplicaNodes(LogId log) {
     return getReplicaNodes(log, Long.MAX_VALUE - 1);
+  }
+
+  /** Returns the last segment of {@code log}, or null if the log is computed or has none yet. */
+  default WrittenLog.@Nullable Segment findLastSegment(LogId log) {
+    return null;
+  }
+
+  /** Returns the ids of the nodes that may write {@code log} if it is an output, or else none. */
+  default List<Integer> getWriterNodes(LogId log) {
+    return List.of();
   }
 
   /**

@@ -83,6 +83,14 @@ public interface CommittedLogs {
     return 0;
   }
 
+  /**
+   * Returns the number of the segment of the output {@code log} that this node writes and has not
+   * asked to leave, or 0.
+   */
+  default long getWriterSegment(LogId log) {
+    return 0;
+  }
+
   /** Returns the cuts on which this node's entries of {@code group} depend, or null. */
   default @Nullable LogDependency findCuts(LogGroup group) {
     return null;

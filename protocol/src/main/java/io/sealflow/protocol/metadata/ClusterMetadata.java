@@ -230,6 +230,13 @@ public final class ClusterMetadata {
     return placement == null ? List.of() : placement.nodes();
   }
 
+  /** Returns whether {@code group} is an output of the active pipeline version. */
+  public boolean isActiveOutput(LogGroup group) {
+    return group.kind() == LogGroup.Kind.OUTPUT
+        && getDeployment() != null
+        && getVersions().getActive().outputs().contains(group.index());
+  }
+
   /** Returns the state of a shard, which a replacement or a resharding ends. */
   public PipelineVersion.State getShardState(int stage, int shard) {
     StageShards shards = getVersions().getShards(stage);

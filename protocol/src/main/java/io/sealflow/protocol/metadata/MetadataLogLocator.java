@@ -69,10 +69,22 @@ final class MetadataLogLocator implements LogLocator {
 
   @Override
   public List<Integer> getLastReplicaNodes(LogId log) {
+    WrittenLog.Segment segment = findLastSegment(log);
+    return segment == null ? getUnsortedNodes(log, 0) : segment.getNodeIds();
+  }
+
+  @Override
+  public WrittenLog.@Nullable Segment findLastSegment(LogId log) {
     List<WrittenLog.Segment> segments = metadata.getWrittenLog(log).segments();
-    return segments.isEmpty()
-        ? getUnsortedNodes(log, 0)
-        : segments.get(segments.size() - 1).getNodeIds();
+    return segments.isEmpty() ? null : segments.get(segments.size() - 1);
+  }
+
+  @Override
+  public List<Integer> getWriterNodes(LogId log) {
+    return isOutput(log.group())
+        ? metadata.getShardNodes(
+            getStage(metadata.getVersions().topology(), log.group()), log.index())
+        : List.of();
   }
 
   @Override

@@ -42,12 +42,18 @@ final class LogEndResponder {
     Arrays.setAll(stoppedEndOffsets, logIndex -> getEndOffset(group.getLog(logIndex), true));
     long[] storedOffsets = new long[endOffsets.length];
     Arrays.setAll(storedOffsets, logIndex -> logs.getStoredOffset(group.getLog(logIndex)));
+    long[] epochs = new long[endOffsets.length];
+    Arrays.setAll(epochs, logIndex -> logs.getEpoch(group.getLog(logIndex)));
+    long[] writerSegments = new long[endOffsets.length];
+    Arrays.setAll(writerSegments, logIndex -> logs.getWriterSegment(group.getLog(logIndex)));
     reader.send(
         new LogEnds(
             query.queryId(),
             endOffsets,
             storedOffsets,
-            Arrays.equals(endOffsets, stoppedEndOffsets) ? null : stoppedEndOffsets));
+            Arrays.equals(endOffsets, stoppedEndOffsets) ? null : stoppedEndOffsets,
+            epochs,
+            writerSegments));
   }
 
   /**
@@ -55,9 +61,7 @@ final class LogEndResponder {
    */
   private boolean isActiveOutput(LogGroup group) {
     Replacement replacement = metadata.getReplacement();
-    return group.kind() == LogGroup.Kind.OUTPUT
-        && metadata.getDeployment() != null
-        && metadata.getVersions().getActive().outputs().contains(group.index())
+    return metadata.isActiveOutput(group)
         && !Resharding.isCheckpointing(
             metadata, metadata.getVersions().topology().outputs().get(group.index()).stage())
         && (replacement == null || replacement.phase() != Replacement.Phase.CHECKPOINTING);
