@@ -122,10 +122,14 @@ final class RunFileWriter implements AutoCloseable {
   private void endBlock() {
     int blockChecksum =
         Checksums.computeCrc32c(buffer.getBuffer(), blockStart, buffer.size() - blockStart);
-    int position = buffer.reserve(Integer.BYTES);
-    ByteBuffer.wrap(buffer.getBuffer()).putInt(position, blockChecksum + blockCount++);
+    int trailer = blockChecksum + blockCount++;
     if (buffer.size() >= BUFFER_BYTES) {
+      // Appending the trailer would double a buffer that one large entry has filled.
       writeBuffer(buffer);
+      writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(0, trailer));
+    } else {
+      int position = buffer.reserve(Integer.BYTES);
+      ByteBuffer.wrap(buffer.getBuffer()).putInt(position, trailer);
     }
     blockStart = buffer.size();
   }
