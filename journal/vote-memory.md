@@ -25,7 +25,7 @@ It then reports its tail under the incarnation that the segment lists, and the r
 - A start inherits only the slots of the start that the controllers list as its predecessor. Otherwise a start on another machine, or of an earlier release, could have confirmed more in between.
 - The restarted replica still copies no uncompared entry without all its peers. It may have shown an unsynced entry to A, which the slots do not record.
 - For that reason, the slots do not count beside a non-voter either, where one tail decides.
-- A file that is missing, unwritable, not private or not on a tmpfs counts as lost. The first version omitted the last check. An independent model-run test made `/dev/shm` an ordinary directory, rolled it back with the node's disk, and lost acknowledged events.
+- A file that is missing, unwritable, not private or not on a tmpfs counts as lost. The first version omitted the last check. An independent model-run test made `/dev/shm` an ordinary directory, rolled it back with the node's disk, and lost acknowledged events. A check by `Files.getFileStore` still lost them, because it reports the tmpfs that the other mount hides.
 
 The first version of the change to `restricted_log.pml` had a counterexample: the model let a replica serve without having confirmed. The code confirms, and so writes the slot, first. With that order the model holds (3.9 million states).
 

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,11 +81,7 @@ final class TmpfsMemory implements MachineMemory {
   }
 
   private FileChannel openFile() throws IOException {
-    // A disk could be rolled back with the journal, and its old slots would then vouch for it.
-    String type = Files.getFileStore(path.resolveSibling(".")).type();
-    if (!type.equals("tmpfs")) {
-      throw new IOException("the file system is " + type + ", not tmpfs");
-    }
+    requireTmpfs(path.resolveSibling("."));
     FileChannel file =
         FileChannel.open(
             path,
@@ -102,6 +99,21 @@ final class TmpfsMemory implements MachineMemory {
       throw new IOException("the file is not private to this user");
     }
     return file;
+  }
+
+  /**
+   * A disk could be rolled back with the journal, and its old slots would then vouch for it. {@link
+   * Files#getFileStore} would report a tmpfs that another mount hides.
+   */
+  private static void requireTmpfs(Path directory) throws IOException {
+    long device = (Long) Files.getAttribute(directory, "unix:dev");
+    long major = (device >>> 8) & 0xfff;
+    long minor = (device & 0xff) | ((device >>> 12) & 0xfff00);
+    Pattern mount = Pattern.compile("\\d+ \\d+ " + major + ":" + minor + " .* - tmpfs .*");
+    if (Files.readAllLines(Path.of("/proc/self/mountinfo"), StandardCharsets.ISO_8859_1).stream()
+        .noneMatch(mount.asMatchPredicate())) {
+      throw new IOException("the directory is not on a tmpfs");
+    }
   }
 
   /** Discards the slots, which would become outdated. If that fails too, the node stops. */
