@@ -20,6 +20,7 @@ import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Source;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.simulator.SimulatedClient;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -244,11 +245,19 @@ class SealLimitTest {
 
     assertThat(cluster.agents.get(9).getMetadata().getClosure(0).region())
         .isEqualTo(producer.getSealedRegion());
-    assertThat(chunks)
-        .map(
-            chunk ->
-                RecordCodec.of(MetadataSnapshot.class).decode(chunk.bytes(), chunk.featureLevel()))
-        .hasSizeGreaterThan(3);
+    List<MetadataSnapshot> parts = new ArrayList<>();
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    for (SnapshotChunk chunk : chunks) {
+      part.writeBytes(chunk.bytes());
+      assertThat(part.size()).isLessThanOrEqualTo(256 << 10);
+      if (chunk.endsPart()) {
+        parts.add(
+            RecordCodec.of(MetadataSnapshot.class).decode(part.toByteArray(), chunk.featureLevel()));
+        part.reset();
+      }
+    }
+    assertThat(part.size()).isZero();
+    assertThat(parts).hasSizeGreaterThan(3);
   }
 
   private static List<KeyRange> createKeys(long first, int count) {
