@@ -284,6 +284,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A corrected jar ran with the old parameters](bug-corrected-jar-parameters.md)
 - [The deployment of a corrected jar waited for held events](bug-correction-awaits-held-events.md)
 - [Three more ways for one record or jar to end all workers](bug-custom-code-ends-workers.md)
+- [After a poison decision, a replica without any state could only copy a peer](bug-decision-blocks-empty-replica.md)
 - [Delivered output became unreadable behind a poison record](bug-delivered-output-behind-stop.md)
 - [Ordinary Java passed `verify`, and differed between threads or processes](bug-differences-between-processes.md)
 - [Diverged replicas blocked every replacement](bug-diverged-shard-blocks-replacement.md)
@@ -308,6 +309,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A skip took a delivered equal record of the same step](bug-skip-within-step.md)
 - [A delivered record could be skipped while neither voter could report](bug-skip-without-voters.md)
 - [A resharding, a switch of rules and a backtest forgot skips](bug-skips-across-changes.md)
+- [Slow callbacks blocked their node](bug-slow-callbacks-block-node.md)
 - [A stack overflow in a callback made replicas diverge](bug-stack-overflow.md)
 - [A callback that could not be aborted needed a second skip](bug-unabortable-second-skip.md)
 - [An added service provider, or reordered parameters, changed the results of waiting records](bug-unnoticed-code-changes.md)
@@ -365,9 +367,11 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Two losses of redundancy stayed hidden](bug-hidden-missing-copies.md)
 - [The stall alarm missed a lagging member](bug-lagging-member-alarm.md)
 - [A new leader reported punctual producers as stalled](bug-new-leader-stall-alarms.md)
+- [The cluster was healthy while a worker ran no replica](bug-repairing-worker-is-healthy.md)
 - [The report had an empty source name, a wrong warning and an incomplete search](bug-report-details.md)
 - [One process held two replicas, and the status was healthy](bug-shared-process.md)
 - [A disk alarm outlived the full disk](bug-stale-disk-alarm.md)
+- [Hot keys were stale, and had wrong shares](bug-stale-hot-keys.md)
 - [The status page showed old values as current](bug-stale-status-page.md)
 - [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
 
@@ -394,6 +398,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An identical replacement switched to another version](bug-identical-replacement.md)
 - [The comparison of streams omitted facts](bug-incomplete-definitions.md)
 - [More shards multiplied the waiting rows in the heap](bug-inherited-rows-in-heap.md)
+- [New replicas waited for lost predecessors although a peer had a checkpoint](bug-inheriting-replica-ignores-peer.md)
 - [A `latest` join lost its newest record when it left arrival order](bug-latest-join-after-arrival-order.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
 - [Waiting records got a mixture of two definitions](bug-mixed-definitions.md)
@@ -543,6 +548,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
 - [A replacement on short disks put all workers into a crash loop](bug-restore-on-full-disk.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
+- [Open: simulated clusters with small journals miss the 60 s for progress](bug-simulation-timeout-on-small-journals.md)
 - [A hot key of a sliding count(distinct) ended all workers at its close](bug-sliding-distinct-hot-key.md)
 - [2,000 events of a sliding count(distinct) with a float sum ended all workers](bug-sliding-distinct-windows.md)
 - [A backlog of many shards drained slowly on a busy machine](bug-slow-backlog-of-many-shards.md)
@@ -634,6 +640,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Moving a shard deleted its last copies](bug-shard-moves.md)
 - [A stage with cold state waited for the device every few rows](bug-short-slices-of-cold-state.md)
 - [No leader after a restart beside a silent controller](bug-silent-controller.md)
+- [A slow simulated link stayed blocked after its fault](bug-simulated-slow-link-outlives-fault.md)
 - [Restored cuts named entries that their source had lost](bug-skewed-cuts.md)
 - [A delivered record can be skipped after two workers return from snapshots (open)](bug-skip-after-two-snapshots.md)
 - [Slow callbacks throttled a worker's other output](bug-slow-callbacks-throttle-other-output.md)

@@ -21,4 +21,7 @@ A retry on a source with such fields computes up to 64 checksums.
 
 **What remains.** HTTP and `produce` still report a conflict if the records of one checksum spell their paths differently, or if more than six fields have a path and several, but not all, were null.
 
+**The fix is too wide.** An independent test of it sent a different event under a used number to a new cluster. It had a value where the saved one had a null, and got `OUTCOME_UNKNOWN` instead of the conflict (`different-retry-is-no-conflict`).
+The comparison with nulls should apply only in a cluster that has run at feature level 4, which nothing stores yet. The fix stays, because the old answer made clients save events twice.
+
 **Tests.** `KafkaRepeatedOffsetsTest.recordsThatAnEarlierReleaseHasReadDifferentlyStayAsSaved`, `ChangedSourceRetryTest.retryThatOnlyAddsValuesOfPathsIsNoConflict`, `RepeatedOffsetsTest`.

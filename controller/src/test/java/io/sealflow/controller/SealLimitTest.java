@@ -252,7 +252,8 @@ class SealLimitTest {
       assertThat(part.size()).isLessThanOrEqualTo(256 << 10);
       if (chunk.endsPart()) {
         parts.add(
-            RecordCodec.of(MetadataSnapshot.class).decode(part.toByteArray(), chunk.featureLevel()));
+            RecordCodec.of(MetadataSnapshot.class)
+                .decode(part.toByteArray(), chunk.featureLevel()));
         part.reset();
       }
     }
