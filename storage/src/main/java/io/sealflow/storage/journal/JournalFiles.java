@@ -137,10 +137,12 @@ final class JournalFiles {
         : file.writePosition;
   }
 
+  /** The files of an earlier start may be larger, and count with their records. */
   long getUsedBytes() {
     long byteCount = 0;
     for (JournalFile file : usedFiles) {
-      byteCount += Math.max(fileBytes, file.writePosition);
+      boolean isInherited = file.generation <= lastInheritedGeneration;
+      byteCount += isInherited ? Math.max(fileBytes, file.writePosition) : fileBytes;
     }
     return byteCount;
   }
