@@ -47,3 +47,18 @@ The same consumer then got all records for 2.3 MB.
 **Not built.** A smaller first window would bound the waste of a wrong failover, but cost every consumer round trips. So calls to a node can still wait behind 4 MiB of its records.
 
 **Test.** The cases of `SlowConsumerLinkTest` with stalls. `SocketByteCounterTest`.
+
+## One slow replica
+
+An independent, model-run test found a regression of that fix: when one replica's link carried 16,000 bytes/s, a consumer got no record for 6 to 24 s, although two replicas were fast.
+
+**Cause.** Any frame that grew kept the stream, so a server's slow link counted as the consumer's. Probes cannot distinguish the two, because their replies are small. Only a transfer from another server can.
+
+**Fix.** A transfer is slow after 640 ms. `SlowLinkDetector` lets a consumer leave the first server with a slow transfer. The longer timeouts apply only to the next servers, and to the first one if another is slow too. They end when all streams are fast again.
+A consumer's window on a new stream starts at 256 KiB and grows by the bytes that arrive. This is the smaller first window that was rejected above.
+
+**Failed attempts.** With the full first window, the one failover on a slow link downloaded a 2 MB sink twice (4.07 MB). Limiting only the stream's share of the window changed nothing, because a stream borrows up to 2 MiB.
+
+**Cost.** A consumer whose own link is slow discards one window each time that the link becomes saturated. A new stream needs up to four more round trips to reach its full window. If two replicas are slow, a consumer can stay on one of them although the third is fast.
+
+**Test.** `SlowConsumerLinkTest.leavesEachSlowReplicaWhileTheOthersAreFast`. Without the fix, a burst took 25 to 200 s; the limit is 4 s.

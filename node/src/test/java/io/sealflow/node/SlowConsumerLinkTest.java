@@ -55,6 +55,28 @@ class SlowConsumerLinkTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2000, 0", "16000, 0", "16000, 600"})
+  void leavesEachSlowReplicaWhileTheOthersAreFast(long bytesPerSecond, int stallMillis) {
+    simulation.getNetwork().setTransferStall(Duration.ofMillis(stallMillis));
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
+    int recordCount = 50_000;
+    for (SimulatedNode node : simulation.getNodes()) {
+      simulation.getNetwork().setBandwidth(node.getAddress(), process.getAddress(), bytesPerSecond);
+      for (int burstIndex = 0; burstIndex < 3; burstIndex++) {
+        long startNanos = simulation.getElapsedNanos();
+        pipeline.produceRecords(producer, recordCount);
+
+        assertThat(pipeline.readIds(consumer, ids -> ids.size() >= recordCount))
+            .hasSize(recordCount);
+        assertThat(Duration.ofNanos(simulation.getElapsedNanos() - startNanos))
+            .isLessThan(Duration.ofSeconds(4));
+      }
+      simulation.getNetwork().setBandwidth(node.getAddress(), process.getAddress(), Long.MAX_VALUE);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {100, 150, 400, 1500})
   void continuesAfterEachNodeHasPaused(long delayMillis) {
     SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));

@@ -36,6 +36,10 @@ final class ReaderStream {
   private static final int MIN_STEADY_TICKS = 6;
   private static final int MAX_STEADY_GAP_TICKS = 2;
 
+  // The value of transferTicks from which a transfer is slow, and its maximum.
+  private static final int SLOW_TRANSFER_TICKS = 8;
+  private static final int MAX_TRANSFER_TICKS = 64;
+
   /** {@code chunk} is null for a fragment that only holds {@code sizeBytes} of credit. */
   private record ReceivedChunk(ChunkBuffer.@Nullable Entry<FeedChunk> chunk, long sizeBytes) {}
 
@@ -55,6 +59,7 @@ final class ReaderStream {
   private @Nullable ChunkAssembler assembler;
   private long receivedCount;
   private long receivedEntryCount;
+  private long receivedBytes;
   private long consumedCount;
   private long bufferedBytes;
   private long unreportedBytes;
@@ -69,6 +74,9 @@ final class ReaderStream {
   private long activeTicks;
   private Backlog backlog = Backlog.NONE;
   private boolean isOpen = true;
+
+  /** Rises by one in each tick in which a frame is arriving, and falls by one in any other. */
+  private int transferTicks;
 
   ReaderStream(long id, FeedSession session, RoutedReader reader, Positions start) {
     this.id = id;
@@ -112,6 +120,10 @@ final class ReaderStream {
   void countTick(boolean isFrameArriving) {
     ageTicks++;
     isTransferring = isFrameArriving;
+    transferTicks =
+        isFrameArriving
+            ? Math.min(MAX_TRANSFER_TICKS, transferTicks + 1)
+            : Math.max(0, transferTicks - 1);
     idleTicks = isFrameArriving ? 0 : idleTicks + 1;
     activeTicks = idleTicks > MAX_STEADY_GAP_TICKS ? 0 : activeTicks + 1;
     steadyTick = isSteady() ? ageTicks : steadyTick;
@@ -134,11 +146,26 @@ final class ReaderStream {
     return isServerUpToDate && isSettled() && ageTicks - statusTick <= MAX_STATUS_AGE_TICKS;
   }
 
-  /** Returns whether a chunk may be on its way, given that it can take {@code timeoutTicks}. */
-  boolean isChunkExpected(int timeoutTicks) {
-    return isOpen
-        && !hasMissingEntries()
-        && (isTransferring || idleTicks < Math.max(timeoutTicks, session.getSlowLinkTicks()));
+  boolean isTransferSlow() {
+    return transferTicks >= SLOW_TRANSFER_TICKS;
+  }
+
+  /** A new stream is neither slow nor fast. */
+  boolean isTransferFast() {
+    return ageTicks >= SLOW_TRANSFER_TICKS && transferTicks < SLOW_TRANSFER_TICKS / 2;
+  }
+
+  /**
+   * Returns whether a chunk may be on its way, given that it can take {@code timeoutTicks}. A slow
+   * transfer counts only if {@code isLinkSuspected}.
+   */
+  boolean isChunkExpected(int timeoutTicks, boolean isLinkSuspected) {
+    if (!isOpen || hasMissingEntries()) {
+      return false;
+    }
+    return isLinkSuspected
+        ? isTransferring || idleTicks < Math.max(timeoutTicks, session.getSlowLinkTicks())
+        : !isTransferSlow() && (isTransferring || idleTicks < timeoutTicks);
   }
 
   boolean hasChunk() {
@@ -224,7 +251,9 @@ final class ReaderStream {
   }
 
   private int getWindowBytes() {
-    return window.getBytes(reader.getStreamShareBytes());
+    return (int)
+        Math.min(
+            window.getBytes(reader.getStreamShareBytes()), reader.getMaxWindowBytes(receivedBytes));
   }
 
   void onData(Data data) {
@@ -319,6 +348,7 @@ final class ReaderStream {
     chunks.add(
         new ReceivedChunk(chunk == null ? null : reader.getBuffer().addChunk(chunk), sizeBytes));
     bufferedBytes += sizeBytes;
+    receivedBytes += sizeBytes;
     if (chunk == null || !mayDefer || !reader.getNotifier().tryDefer(chunk, sizeBytes)) {
       reader.getNotifier().notifyOwner();
     }

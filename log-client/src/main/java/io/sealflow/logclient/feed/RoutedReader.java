@@ -31,6 +31,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
    */
   private static final int PROBE_ROUNDS_PER_FULL_ROUND = 8;
 
+  /** A server that is left still sends its window, so a consumer's grows with what has arrived. */
+  private static final int INITIAL_CONSUMER_WINDOW_BYTES = 256 << 10;
+
   private final FeedClient client;
   private final long id;
   private final FeedView view;
@@ -40,6 +43,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   private final ChunkBuffer buffer;
   private final ArrivalNotifier notifier;
   private final FailoverBackoff backoff = new FailoverBackoff();
+  private final SlowLinkDetector linkDetector = new SlowLinkDetector();
   private final SlowServerDetector detector;
   private final Map<Integer, ReaderStream> streamsByNode = new TreeMap<>();
 
@@ -235,6 +239,11 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     return windowBytes / openStreams.size();
   }
 
+  /** Returns the maximum window of a stream that has received {@code receivedBytes}. */
+  long getMaxWindowBytes(long receivedBytes) {
+    return policy.detectsStalls() ? INITIAL_CONSUMER_WINDOW_BYTES + receivedBytes : Long.MAX_VALUE;
+  }
+
   /** Records the arrival of {@code chunk}; returns false unless it starts at the next offsets. */
   boolean tryAdvance(FeedChunk chunk) {
     if (!routes.tryAdvance(chunk)) {
@@ -305,6 +314,9 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
   void onTick() {
     notifier.countTick();
     backoff.countTick();
+    if (policy.detectsStalls()) {
+      linkDetector.countTick(streamsByNode);
+    }
     routes.getAvoidedServers().countTick();
     int roundTicks = client.getRoundTicks();
     boolean hasMovedLog = roundTicks > 1 && routes.markMovedLogs();
@@ -440,7 +452,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     ReaderStream stream = streamsByNode.get(nodeId);
     return policy.detectsStalls()
         && stream != null
-        && stream.isChunkExpected(backoff.getTimeoutTicks());
+        && stream.isChunkExpected(backoff.getTimeoutTicks(), linkDetector.isLinkSuspected(nodeId));
   }
 
   private boolean isQueuedOn(int nodeId) {
