@@ -468,6 +468,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Clients got too much metadata, and no addresses](bug-client-metadata.md)
 - [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
 - [A consumer that outlives a restore](bug-consumers-across-restore.md)
+- [Stale replicas reported the end of a log that had left them](bug-end-of-former-replicas.md)
 - [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)
 - [One large record failed its whole batch](bug-large-record-fails-batch.md)
 - [The archive lacked the Python package](bug-package-python.md)
