@@ -38,7 +38,7 @@ Bytes and segments are totals of the whole run, with the journals' preallocation
 
 ## Recovery, a saturated link and an open storm
 
-These ran in three rounds on the same kind of machine, each in its own network namespace, and all were verified. The host withheld at most 44 CPU-seconds in four minutes.
+These ran in three rounds on the same kind of machine, each in its own network namespace, and all were verified. The host withheld at most 44 CPU-seconds from half a round.
 Each change follows its parent commit in the tables. Older builds got the corrections of `bench` from `a2753676` and `abd06544`, so that all have the same load generator.
 
 ### A power loss
@@ -56,7 +56,15 @@ A run with an asterisk had the lighter open storm beside it instead. **Those are
 | `8cfbd843` | A backlog's spans are shared with SEAL stages | 43, 41, 41 | 303, 173, 289 | 220, 219, 209 |
 | `85fb9be8` | Replays are served by their density | 36\*, 48, 35\* | 95\*, 260, 77\* | 211\*, 223, 202\* |
 
-- **No single change shortens the recovery by more than the noise.** `8cfbd843` is no faster than its parent, and copied more in two runs.
+So `85fb9be8` ran three more times on another machine, each time beside one other build:
+
+| Other build | Current after the restart, s: the other; `85fb9be8` | Checkpoints copied | CPU-seconds that the host withheld |
+|---|---|---|---|
+| `8cfbd843` | over 54; over 54 | 310; 268 | 109 |
+| `125aedde` | over 54; over 54 | 471; 233 | 49 |
+| `8cfbd843` | 48; 47 | 312; 263 | 8 |
+
+- **No single change shortens the recovery by more than the noise.** `8cfbd843` is no faster than its parent, and copied more in two runs. Nor is `85fb9be8`.
 - Only `1ad1be65` shows by itself: a third fewer copies, by the medians. The ingest processes' CPU time does not show the evaluations that `e74cc832` saves.
 - All servers together took 546 to 598 of the 640 CPU-seconds, in every build.
 
