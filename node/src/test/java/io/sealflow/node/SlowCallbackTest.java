@@ -23,6 +23,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SlowCallbackTest extends PoisonFixture {
   private static final int FAST_RECORD_COUNT = 3000;
   private static final int RECORD_COUNT = FAST_RECORD_COUNT + 900;
+  private static final int CHAIN_LENGTH = 900;
   private static final Duration CALLBACK_TIME = Duration.ofMillis(30);
 
   /** The node that has made the latest call of an engine. */
@@ -48,7 +50,7 @@ class SlowCallbackTest extends PoisonFixture {
       storedId = configuration.declareLong();
       out = configuration.getOutput("out");
       callback = String.valueOf(configuration.getParameters().get("placement"));
-      if (callback.equals("TIMER")) {
+      if (callback.startsWith("TIMER")) {
         configuration.enableTimers();
       }
     }
@@ -61,13 +63,19 @@ class SlowCallbackTest extends PoisonFixture {
           state.setLong(storedId, row.getLong(id));
           state.setTimer(1000);
         }
+        case "TIMER_CHAIN" -> state.setTimer(state.isNew() ? 1 : CHAIN_LENGTH + 1);
         default -> emitId(row.getLong(id));
       }
     }
 
     @Override
     public void onTimer(long timeMillis, State state) {
-      onClose(state);
+      if (!callback.equals("TIMER_CHAIN")) {
+        onClose(state);
+      } else if (timeMillis < CHAIN_LENGTH) {
+        emitId(FAST_RECORD_COUNT + timeMillis);
+        state.setTimer(timeMillis + 1);
+      }
     }
 
     @Override
@@ -91,7 +99,8 @@ class SlowCallbackTest extends PoisonFixture {
     CLOSE(
         "paths: [{from: events, to: out, label: OW, gate: [id, hour], final: true, commutative: true}]"),
     TIMER(
-        "order_by: [time]\n    release: prefix\n    paths: [{from: events, to: out, label: OW, gate: [id]}]");
+        "order_by: [time]\n    release: prefix\n    paths: [{from: events, to: out, label: OW, gate: [id]}]"),
+    TIMER_CHAIN(TIMER.yaml);
 
     final String yaml;
 
@@ -147,7 +156,7 @@ class SlowCallbackTest extends PoisonFixture {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TIMER_CHAIN")
   void workersStayLiveAndEmitEachRowOnce(SlowCallback slowCallback) {
     callback = slowCallback;
     startProducer(Placement.NONE, 1);
@@ -165,5 +174,20 @@ class SlowCallbackTest extends PoisonFixture {
     assertThat(readColumn("subject.out", "id"))
         .containsExactlyInAnyOrderElementsOf(LongStream.range(0, RECORD_COUNT).boxed().toList());
     assertThat(getAlarms()).isEmpty();
+  }
+
+  /** An expected failure; see journal/bug-slow-callbacks-block-node.md. */
+  @Test
+  void knownBugTimersOfOneRecordBlockTheirNode() {
+    callback = SlowCallback.TIMER_CHAIN;
+    startProducer(Placement.NONE, 1);
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    events.addRow(List.of(0L, 0L));
+    events.addRow(List.of((long) CHAIN_LENGTH, 0L));
+    await(producer.sendBatch(events.build()).thenCompose(_ -> producer.seal(HOUR)));
+
+    simulation.runFor(CALLBACK_TIME.multipliedBy(CHAIN_LENGTH / 2));
+
+    assertThat(await(admin.getStatus()).nodes()).anyMatch(node -> !node.record().live());
   }
 }
