@@ -106,3 +106,16 @@ In the first run of `b97227bf`, 544 producers failed, so the seconds with their 
 | What `eab9bbfc`, `8cfbd843` and later changes gain when ingest nodes are added | That case [still fails on processes](ingest-scale-out.md), and was not run for each commit. The later changes have only simulated figures |
 | Any change on nine servers, or with `main` on many machines | The pairs there compare only the first and the last build. On one machine, packets cost less and a power loss keeps the page cache |
 | Changes without a row in the steady state, such as `c7094d8a`, `628ce169` and `f0ab27af` | Each is contained in the next row, with others |
+
+## The cost of the later fixes
+
+The fixes from `0851d90f` to `b30ae6c9` add the vote memory, a scrubber, clock readings between callbacks and confirmations of log ends. Three alternating runs at 2M events/s on an idle machine show no cost beyond the noise. All were verified and sustained.
+
+| | `0851d90f` | `b30ae6c9` |
+|---|---|---|
+| `main` with `--producer-credentials`: server cores | 2.08, 1.85, 1.99 | 1.92, 2.04, 1.94 |
+| Its acknowledgement p99, ms | 22, 20, 23 | 21, 21, 21 |
+| `pivara`: server cores | 10.6, 9.7, 9.2 | 10.4, 9.3, 9.4 |
+| Its seal to delivery p99, s | 1.22, 0.94, 0.98 | 1.05, 0.96, 0.90 |
+
+Neither workload has lookups or a short disk, so the costs of those fixes are not measured.
