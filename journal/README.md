@@ -385,6 +385,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A threshold placed `none` depended on order after a new `when`](bug-changed-count-threshold.md)
 - [A failed callback kept its change of a stored object](bug-changed-object.md)
 - [Another time zone in a seal was not refused](bug-changed-seal-zone.md)
+- [A corrupt inherited run restarted a restore forever](bug-corrupt-inherited-run-loops.md)
 - [Partial results were not passed downstream](bug-distant-partial-results.md)
 - [A new `when` was applied to records from before the switch](bug-earlier-condition.md)
 - [Going back to the earlier jar stopped the other shards](bug-earlier-jar.md)

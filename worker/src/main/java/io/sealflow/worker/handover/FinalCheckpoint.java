@@ -120,12 +120,16 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
         .onCorruption(onCorruption);
   }
 
+  boolean isCorrupt() {
+    return lastCorruptCopy.get() == copyNumber;
+  }
+
   /**
    * Deletes this copy if a reader has found it corrupt. Its manifest may have the checksum of a
    * corrupt spill file, so other nodes would copy it. The next download starts at another node.
    */
   void discardCorruptCopy() {
-    if (lastCorruptCopy.get() == copyNumber) {
+    if (isCorrupt()) {
       copyNumber++;
       retained.close();
       server.releaseFiles();

@@ -97,6 +97,20 @@ public final class Predecessors {
   public SlicedIo readCheckpoints(SlicedIo.ItemPart<InheritedState> restorer) {
     List<InheritedState.Snapshot> snapshots = new ArrayList<>();
     return SlicedIo.forEach(checkpoints, checkpoint -> checkpoint.openSnapshot(snapshots::add))
-        .andThen(() -> restorer.start(createState.apply(snapshots)));
+        .andThen(
+            () ->
+                restorer
+                    .start(createState.apply(snapshots))
+                    .onCorruption(() -> ensureCorruptionIsReported(snapshots)));
+  }
+
+  /**
+   * The end of a restore reads the files of all {@code snapshots} together. Unless a copy is
+   * discarded, each further restore would fail at the same block.
+   */
+  private void ensureCorruptionIsReported(List<InheritedState.Snapshot> snapshots) {
+    if (checkpoints.stream().noneMatch(FinalCheckpoint::isCorrupt)) {
+      snapshots.forEach(snapshot -> snapshot.onCorruption().run());
+    }
   }
 }
