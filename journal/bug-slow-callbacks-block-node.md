@@ -13,9 +13,14 @@ The clock is the event loop's, so simulations stay deterministic. It moves only 
 
 **Cost.** One reading of the clock for eight fast callbacks; not measured.
 
-**Remains.** After fast callbacks, up to eight slow ones run before the clock is read. These are not interrupted: the chain of timers that one record fires, the replay that undoes a failed callback, and the rows that a restore applies.
+**Remains.** After fast callbacks, up to eight slow ones run before the clock is read. These are not interrupted: the replay that undoes a failed callback, and the rows that a restore applies.
 
 **Tests.** `SlowCallbackTest`. The engine's tests of custom components and the simulated tests of poison records were also run once with a timer that ends the slice after every callback.
 
-**Open.** An independent test of this fix sent two records 25 hours apart to a component with a timer of 30 ms for each minute. The second record fired all of them without yielding, and an unrelated source had no acknowledgement for 47 s.
-`SlowCallbackTest.knownBugTimersOfOneRecordBlockTheirNode` is its expected failure. No fix has been tried.
+## The timers of one record
+
+An independent model-run test of that fix sent two records 25 hours apart to a component with a timer of 30 ms for each minute. The second record fired all of them without yielding, and an unrelated source had no acknowledgement for 47 s.
+
+The slice now also ends between those timers. The record then counts as not applied, and fires the remaining ones when it is applied again, before any other row. Its partition's timer is the only progress to keep.
+
+`SlowCallbackTest.workersStayLiveWhileOneRecordFiresManyTimers` failed without the fix. The engine's tests of timers also passed once with a slice for each callback.

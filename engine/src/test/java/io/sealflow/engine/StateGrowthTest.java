@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * disks. {@link MonitoredEngine} checks that. The output is that of an unlimited pool.
  */
 public class StateGrowthTest {
+  private static final long FIRST_SEED = Long.getLong("sealflow.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("sealflow.seedCount", 3);
   private static final long LIMIT_BYTES = 4 << 20;
   private static final long MINUTE = 60_000;
@@ -144,7 +145,9 @@ public class StateGrowthTest {
   static Stream<Arguments> createCases() {
     return Stream.of(Workload.values())
         .flatMap(
-            workload -> LongStream.range(0, SEED_COUNT).mapToObj(n -> Arguments.of(workload, n)));
+            workload ->
+                LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                    .mapToObj(n -> Arguments.of(workload, n)));
   }
 
   @ParameterizedTest

@@ -23,9 +23,9 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many slow callbacks neither block their node nor change the output. */
 class SlowCallbackTest extends PoisonFixture {
@@ -164,30 +164,41 @@ class SlowCallbackTest extends PoisonFixture {
     LongStream.range(0, RECORD_COUNT).forEach(id -> events.addRow(List.of(0L, id)));
     await(producer.sendBatch(events.build()).thenCompose(_ -> producer.seal(HOUR)));
 
-    for (int second = 0; second < 60; second++) {
-      simulation.runFor(Duration.ofSeconds(1));
-      assertThat(await(admin.getStatus()).nodes())
-          .as("the nodes after %d s", second)
-          .allMatch(node -> node.record().live());
-    }
+    assertNodesStayLive();
 
     assertThat(readColumn("subject.out", "id"))
         .containsExactlyInAnyOrderElementsOf(LongStream.range(0, RECORD_COUNT).boxed().toList());
     assertThat(getAlarms()).isEmpty();
   }
 
-  /** An expected failure; see journal/bug-slow-callbacks-block-node.md. */
-  @Test
-  void knownBugTimersOfOneRecordBlockTheirNode() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workersStayLiveWhileOneRecordFiresManyTimers(boolean isWorkerRestarted) {
     callback = SlowCallback.TIMER_CHAIN;
     startProducer(Placement.NONE, 1);
     BatchBuilder events = new BatchBuilder(producer.getSchema());
     events.addRow(List.of(0L, 0L));
     events.addRow(List.of((long) CHAIN_LENGTH, 0L));
     await(producer.sendBatch(events.build()).thenCompose(_ -> producer.seal(HOUR)));
+    if (isWorkerRestarted) {
+      simulation.runFor(CALLBACK_TIME.multipliedBy(CHAIN_LENGTH / 2));
+      getWorkers().getFirst().restart();
+    }
 
-    simulation.runFor(CALLBACK_TIME.multipliedBy(CHAIN_LENGTH / 2));
+    assertNodesStayLive();
 
-    assertThat(await(admin.getStatus()).nodes()).anyMatch(node -> !node.record().live());
+    assertThat(readColumn("subject.out", "id"))
+        .containsExactlyElementsOf(
+            LongStream.range(1, CHAIN_LENGTH).mapToObj(time -> FAST_RECORD_COUNT + time).toList());
+    assertThat(getAlarms()).isEmpty();
+  }
+
+  private void assertNodesStayLive() {
+    for (int second = 0; second < 60; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(await(admin.getStatus()).nodes())
+          .as("the nodes after %d s", second)
+          .allMatch(node -> node.record().live());
+    }
   }
 }

@@ -324,6 +324,11 @@ final class CustomLogic implements OperatorLogic {
 
       state.bindRow(row, true);
       while (hasTimers && time.getTimer(state) < timeMillis) {
+        if (mayStop && sliceTimer.isExpired()) {
+          // The row is applied again in the next slice, and then fires the remaining timers.
+          time.enqueueTimer(state, invocation.key.getRows(), row);
+          return row;
+        }
         fireTimerBeforeRecord();
         invocation.callback = Invocation.Callback.RECORD;
       }
