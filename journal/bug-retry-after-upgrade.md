@@ -19,9 +19,23 @@ A new input revision at the rule switch would miss a client of 0.4.0 that sends 
 **Cost.** An import does not notice if Kafka really replaces records of the last second before its upgrade. An import of 0.4.0 takes a new label for an operator's.
 A retry on a source with such fields computes up to 64 checksums.
 
-**What remains.** HTTP and `produce` still report a conflict if the records of one checksum spell their paths differently, or if more than six fields have a path and several, but not all, were null.
+**Tests.** `KafkaRepeatedOffsetsTest.recordsThatAnEarlierReleaseHasReadDifferentlyStayAsSaved`, `RepeatedOffsetsTest`.
 
-**The fix is too wide.** An independent test of it sent a different event under a used number to a new cluster. It had a value where the saved one had a null, and got `OUTCOME_UNKNOWN` instead of the conflict (`different-retry-is-no-conflict`).
-The comparison with nulls should apply only in a cluster that has run at feature level 4, which nothing stores yet. The fix stays, because the old answer made clients save events twice.
+## That fix was too wide, and too narrow
 
-**Tests.** `KafkaRepeatedOffsetsTest.recordsThatAnEarlierReleaseHasReadDifferentlyStayAsSaved`, `ChangedSourceRetryTest.retryThatOnlyAddsValuesOfPathsIsNoConflict`, `RepeatedOffsetsTest`.
+An independent test of it sent a different event under a used number to a new cluster. It had a value where the saved one had a null, and got `OUTCOME_UNKNOWN` instead of the conflict.
+A true retry was still a conflict if the records of one checksum spelled their paths differently, or if more than six fields had a path and several, but not all, were null.
+
+**Cause.** Nothing stored which parser had read an event. So the comparison applied to all events, and had to stay narrow.
+
+**Fix.** At feature level 5 no client of 0.4.0 can connect. From then on, a writer sets a flag in the input revision of its entries, if the source has a path. **Wrong guess:** that needs no new layout, because the revision already reaches every copy of a producer's state.
+Flagged events are compared exactly. For the others, `LegacyPaths` tries nulls in each subset of up to 12 values of a single event. With more values, or a shared checksum, a difference proves nothing.
+
+| Rejected | Why |
+|---|---|
+| One fact for the cluster, "has run at level 4" | An upgraded cluster would give the weaker answer for good |
+| The parser reports which values 0.4.0 would have missed | It is exact, but keeps a second copy of the matching rules in both parsers |
+
+**Cost.** Four bytes for each entry of a source with a path. For events from before level 5 with a value in an optional path, a different retry is no longer a conflict if it shares its checksum or has more than 12 such values. It gets `OUTCOME_UNKNOWN`, or counts as saved if the input is declared immutable.
+
+**Tests.** `RetryResolverTest`, `ChangedSourceRetryTest.eventThatOnlyAddsValuesOfPathsIsAConflictInANewCluster`.

@@ -36,7 +36,9 @@ final class DigestRecorder {
   }
 
   /** Ends the recording. */
-  EntryDigests buildDigests(Source source, long acknowledgedSequence) {
+  EntryDigests buildDigests(Source source, long acknowledgedSequence, int featureLevel) {
+    boolean isFlagged =
+        featureLevel >= EntryDigests.PATH_RULES_LEVEL && !source.fieldPaths().isEmpty();
     if (hashes.position() > 0) {
       savedRanges.add(lastSequence);
     }
@@ -45,7 +47,7 @@ final class DigestRecorder {
         Arrays.copyOf(hashes.array(), hashes.position()),
         requestStarts.build().toArray(),
         source.schema().size(),
-        source.earlierInputs().size(),
+        source.getInputRevision() | (isFlagged ? EntryDigests.CURRENT_PATH_RULES_FLAG : 0),
         acknowledgedSequence);
   }
 }

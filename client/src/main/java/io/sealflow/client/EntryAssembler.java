@@ -2,7 +2,7 @@ package io.sealflow.client;
 
 import io.sealflow.api.Schema;
 import io.sealflow.client.ProducerException.Code;
-import io.sealflow.logclient.writer.LogWriter;
+import io.sealflow.logclient.writer.QuorumWriter;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
@@ -39,7 +39,7 @@ final class EntryAssembler {
   private final Source sentSource;
 
   private final @Nullable TimeAssigner assigner;
-  private final LogWriter writer;
+  private final QuorumWriter writer;
   private final RetryResolver retries;
   private final ArrayDeque<UncommittedEntry> uncommittedEntries = new ArrayDeque<>();
   private int uncommittedRowCount;
@@ -65,7 +65,7 @@ final class EntryAssembler {
 
   EntryAssembler(
       Source source,
-      LogWriter writer,
+      QuorumWriter writer,
       ProducerState state,
       RetryResolver retries,
       @Nullable TimeAssigner assigner) {
@@ -175,7 +175,7 @@ final class EntryAssembler {
             toArray(refusedSequences),
             toArray(skippedRanges),
             batch,
-            digests.buildDigests(sentSource, acknowledgedSequence)));
+            digests.buildDigests(sentSource, acknowledgedSequence, writer.getFeatureLevel())));
     digests = new DigestRecorder();
     parts.clear();
     refusedSequences.clear();

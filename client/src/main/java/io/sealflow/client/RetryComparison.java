@@ -89,6 +89,15 @@ final class RetryComparison {
     return sequence >= nextSequence && sequence <= lastSequence;
   }
 
+  long getExpectedSum() {
+    return expectedSum;
+  }
+
+  /** Notes that the next retry may be unchanged even if its values differ from the saved ones. */
+  void allowOtherValues() {
+    hasOtherFormats = true;
+  }
+
   /**
    * Adds the next retry.
    *
@@ -250,7 +259,7 @@ final class RetryComparison {
     return expectedSum != 0 && getEventCount(expectedSum) <= lastSequence - firstSequence + 1;
   }
 
-  private static long getEventCount(long sum) {
+  static long getEventCount(long sum) {
     return Integer.toUnsignedLong((int) sum);
   }
 }

@@ -9,10 +9,6 @@ import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.log.RecentDigests;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +16,10 @@ import org.jspecify.annotations.Nullable;
  * only if it was compared and is equal, or if the input is declared immutable.
  */
 final class RetryResolver {
-  /** Up to this many optional fields with a path, a retry is compared for each subset of them. */
-  private static final int MAX_SUBSET_FIELD_COUNT = 6;
-
   private final Source source;
   private final boolean isInputImmutable;
   private final long[] fieldSeeds;
-
-  /**
-   * The empty set, and then the sets of fields that release 0.4.0 may have saved as null for an
-   * unchanged text, because it matched fewer spellings of a path.
-   */
-  private final List<int[]> nullFieldSets;
+  private final LegacyPaths legacyPaths;
 
   /** The fewest fields that the source can have had. */
   private final int minFieldCount;
@@ -53,30 +41,7 @@ final class RetryResolver {
       fieldCount--;
     }
     minFieldCount = fieldCount;
-    nullFieldSets = listNullFieldSets(source);
-  }
-
-  private static List<int[]> listNullFieldSets(Source source) {
-    Schema schema = source.schema();
-    int[] fields =
-        IntStream.range(0, schema.size())
-            .filter(index -> schema.getField(index).optional())
-            .filter(index -> source.fieldPaths().containsKey(schema.getField(index).name()))
-            .toArray();
-    List<int[]> sets = new ArrayList<>();
-    sets.add(new int[0]);
-    for (int field : fields) {
-      int extendedCount = fields.length <= MAX_SUBSET_FIELD_COUNT ? sets.size() : 1;
-      for (int index = 0; index < extendedCount; index++) {
-        int[] extended = Arrays.copyOf(sets.get(index), sets.get(index).length + 1);
-        extended[extended.length - 1] = field;
-        sets.add(extended);
-      }
-    }
-    if (fields.length > MAX_SUBSET_FIELD_COUNT) {
-      sets.add(fields);
-    }
-    return sets;
+    legacyPaths = new LegacyPaths(source, fieldSeeds);
   }
 
   /** Takes the rows whose sequence numbers {@code state} has used, which precede all others. */
@@ -157,10 +122,16 @@ final class RetryResolver {
       digests = digests == null ? state.getAllDigests() : digests;
       comparison = new RetryComparison(digests, sequence, isInputImmutable);
     }
-    comparison.addRetry(
-        retry,
-        computeDigests(
-            retry.request(), retry.row(), state.recentDigests().getFieldCount(sequence)));
+    int fieldCount = state.recentDigests().getFieldCount(sequence);
+    if (!state.recentDigests().hasCurrentPathRules(sequence)
+        && legacyPaths.mayHaveSavedNulls(
+            retry.request(),
+            retry.row(),
+            Math.min(fieldCount, source.schema().size()),
+            comparison.getExpectedSum())) {
+      comparison.allowOtherValues();
+    }
+    comparison.addRetry(retry, computeDigests(retry.request(), retry.row(), fieldCount));
   }
 
   private long[] computeDigests(EventsRequest request, int row, int fieldCount) {
@@ -169,9 +140,8 @@ final class RetryResolver {
       return RowDigests.computePrefixDigests(fieldSeeds, request, row, minFieldCount, presentCount);
     }
     boolean hasFewerFields = fieldCount < presentCount && fieldCount >= minFieldCount;
-    return hasFewerFields || nullFieldSets.size() > 1
-        ? RowDigests.computeDigestsWithNulls(
-            fieldSeeds, request, row, hasFewerFields ? fieldCount : presentCount, nullFieldSets)
+    return hasFewerFields
+        ? RowDigests.computePrefixDigests(fieldSeeds, request, row, fieldCount, fieldCount)
         : new long[] {request.getDigests(source.schema())[row]};
   }
 

@@ -5,7 +5,6 @@ import io.sealflow.api.Schema;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,26 +88,29 @@ final class RowDigests {
   }
 
   /**
-   * Returns the digest that {@code row} would have over its first {@code fieldCount} fields with
-   * nulls in those of each of {@code nullFieldSets}.
+   * Returns whether the first {@code fieldCount} fields of {@code row} would have {@code digest}
+   * with nulls in any subset of {@code nullableFields}.
    */
-  static long[] computeDigestsWithNulls(
-      long[] seeds, EventsRequest request, int row, int fieldCount, List<int[]> nullFieldSets) {
-    long[] hashes = new long[seeds.length];
-    long rowHash = 0;
-    for (int index = 0; index < fieldCount; index++) {
-      hashes[index] = hashValue(request.batch.getColumn(index), row, seeds[index]);
-      rowHash += hashes[index];
-    }
-    long[] digests = new long[nullFieldSets.size()];
-    for (int index = 0; index < digests.length; index++) {
-      long hash = rowHash;
-      for (int field : nullFieldSets.get(index)) {
-        hash -= hashes[field];
+  static boolean matchesWithNulls(
+      long[] seeds,
+      EventsRequest request,
+      int row,
+      int fieldCount,
+      int[] nullableFields,
+      long digest) {
+    long[] terms = new long[fieldCount];
+    Arrays.setAll(terms, index -> hashValue(request.batch.getColumn(index), row, seeds[index]));
+    long hash = Arrays.stream(terms).sum();
+    // In the order of a Gray code, each subset differs from the previous one in one field.
+    for (int step = 1; convertToDigest(hash, request.getSequence(row)) != digest; step++) {
+      if (step == 1 << nullableFields.length) {
+        return false;
       }
-      digests[index] = convertToDigest(hash, request.getSequence(row));
+      int field = nullableFields[Integer.numberOfTrailingZeros(step)];
+      hash -= terms[field];
+      terms[field] = -terms[field];
     }
-    return digests;
+    return true;
   }
 
   private static long hashValue(Column column, int row, long seed) {

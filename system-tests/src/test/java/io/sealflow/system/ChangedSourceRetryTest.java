@@ -73,9 +73,9 @@ class ChangedSourceRetryTest {
     }
   }
 
-  /** Release 0.4.0 saved nulls for the columns of this input, as the first request does. */
+  /** {@code RetryResolverTest} covers the events that release 0.4.0 may have saved. */
   @Test
-  void retryThatOnlyAddsValuesOfPathsIsNoConflict() throws Exception {
+  void eventThatOnlyAddsValuesOfPathsIsAConflictInANewCluster() throws Exception {
     String text =
         """
         pipeline: paths
@@ -99,8 +99,8 @@ class ChangedSourceRetryTest {
       assertThat(gateway.post(path, "id,shop.id\n1,5\n").status()).isEqualTo(200);
 
       assertThat(gateway.post(path, "id,Card.ID,shop.id,Shop.City\n1,c1,5,Oslo\n").body())
-          .contains("OUTCOME_UNKNOWN")
-          .doesNotContain("SEQUENCE_CONFLICT");
+          .contains("SEQUENCE_CONFLICT");
+      assertThat(gateway.post(path, "id,shop.id\n1,5\n").status()).isEqualTo(200);
       assertThat(gateway.post(path, "id,Card.ID,shop.id\n1,c1,6\n").body())
           .contains("SEQUENCE_CONFLICT");
     }

@@ -302,8 +302,13 @@ public final class QuorumWriter implements LogWriter {
     }
   }
 
+  /** Returns the cluster's feature level, as far as this process has learned it. */
+  public int getFeatureLevel() {
+    return writers.getFeatureLevel();
+  }
+
   private boolean canReportProxy() {
-    return writers.getFeatureLevel() >= ProducerRecord.PROXIED_WRITER_LEVEL;
+    return getFeatureLevel() >= ProducerRecord.PROXIED_WRITER_LEVEL;
   }
 
   void notifyCommit(long nowNanos) {

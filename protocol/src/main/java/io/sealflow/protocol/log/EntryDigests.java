@@ -12,7 +12,8 @@ import java.util.Arrays;
  * @param hashes four bytes for each event
  * @param requestStarts the first new sequence number of each request that starts in the entry
  * @param fieldCount the number of fields that the source had, all of which the hashes cover
- * @param inputRevision the number of earlier input definitions that the source had
+ * @param inputRevision the number of earlier input definitions that the source had, plus possibly
+ *     {@link #CURRENT_PATH_RULES_FLAG}
  * @param acknowledgedSequence the caller had the outcomes up to this sequence number
  */
 public record EntryDigests(
@@ -22,6 +23,15 @@ public record EntryDigests(
     int fieldCount,
     int inputRevision,
     long acknowledgedSequence) {
+  /** From this feature level on, no client of release 0.4.0 can connect. */
+  public static final int PATH_RULES_LEVEL = 5;
+
+  /**
+   * Set from {@link #PATH_RULES_LEVEL} on if the source has a field with a path: the events were
+   * parsed by a release that matches all spellings of a path.
+   */
+  public static final int CURRENT_PATH_RULES_FLAG = 1 << 30;
+
   private static final VarHandle HASHES =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 

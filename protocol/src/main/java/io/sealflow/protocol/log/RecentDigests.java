@@ -30,7 +30,7 @@ public record RecentDigests(
 
   /**
    * The digests from {@code firstSequence} on cover the first {@code fieldCount} fields, which were
-   * read and checked by the definition {@code inputRevision}.
+   * read and checked as {@link EntryDigests#inputRevision} states.
    */
   public record SchemaChange(long firstSequence, int fieldCount, int inputRevision) {}
 
@@ -40,7 +40,12 @@ public record RecentDigests(
   }
 
   public int getInputRevision(long sequence) {
-    return findSchemaChange(sequence).inputRevision;
+    return findSchemaChange(sequence).inputRevision & ~EntryDigests.CURRENT_PATH_RULES_FLAG;
+  }
+
+  /** Returns whether {@code sequence} was used with the {@link EntryDigests#inputRevision} flag. */
+  public boolean hasCurrentPathRules(long sequence) {
+    return (findSchemaChange(sequence).inputRevision & EntryDigests.CURRENT_PATH_RULES_FLAG) != 0;
   }
 
   private SchemaChange findSchemaChange(long sequence) {
@@ -82,7 +87,7 @@ public record RecentDigests(
   RecentDigests addEntry(long firstSequence, EntryDigests entry) {
     boolean isSchemaKnown =
         getFieldCount(firstSequence) == entry.fieldCount()
-            && getInputRevision(firstSequence) == entry.inputRevision();
+            && findSchemaChange(firstSequence).inputRevision == entry.inputRevision();
     return new RecentDigests(
         appendBounded(entries, List.of(entry), Integer.MAX_VALUE),
         eventCount + getWeight(entry),
