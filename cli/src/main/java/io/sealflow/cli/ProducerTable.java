@@ -9,12 +9,19 @@ import java.util.Locale;
 
 /** Prints producers and their sealed times. */
 final class ProducerTable {
-  private static final String ROW_FORMAT = "%-20s %-8s %-26s %-14s %s%n";
+  private static final String ROW_FORMAT = "%-20s %-8s %-26s %-14s %-14s %s%n";
 
   private ProducerTable() {}
 
   static void printProducers(PrintWriter output, List<ProducerStatus> producers) {
-    output.printf(ROW_FORMAT, "PRODUCER", "STATE", "SEALED BEFORE", "LAST MARK", "LAST HEARTBEAT");
+    output.printf(
+        ROW_FORMAT,
+        "PRODUCER",
+        "STATE",
+        "SEALED BEFORE",
+        "LAST MARK",
+        "LAST HEARTBEAT",
+        "LAST HTTP REQUEST");
     for (ProducerStatus producer : producers) {
       output.printf(
           ROW_FORMAT,
@@ -22,7 +29,8 @@ final class ProducerTable {
           producer.state().name().toLowerCase(Locale.ROOT),
           formatSealedTime(producer.sealedBefore()),
           formatAge(producer.millisSinceMark()),
-          formatAge(producer.millisSinceContact()));
+          formatAge(producer.millisSinceContact()),
+          producer.millisSinceRequest() == null ? "-" : formatAge(producer.millisSinceRequest()));
     }
   }
 

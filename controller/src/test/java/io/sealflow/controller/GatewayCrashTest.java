@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.control.SealExplanation.ProducerStatus;
 import io.sealflow.protocol.log.SessionStart;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -64,6 +65,33 @@ class GatewayCrashTest {
     assertThat(getMemberNames()).contains("2");
     cluster.runForSeconds(12);
     assertThat(getMemberNames()).containsExactly("0", "1");
+  }
+
+  @Test
+  void statusShowsTheAgeOfTheLastRequestDespiteHeartbeats() {
+    startOtherMembers();
+    Producer session = openProxiedSession("2");
+    cluster.runForSeconds(5);
+    cluster.waitFor(session.send(List.of(1L, 1L)));
+    cluster.runForSeconds(50);
+
+    assertThat(getStatus("2").millisSinceContact()).isBetween(0L, 2_000L);
+    assertThat(getStatus("2").millisSinceRequest()).isBetween(48_000L, 51_000L);
+    assertThat(getStatus("0").millisSinceRequest()).isNull();
+
+    cluster.waitFor(session.send(List.of(1L, 2L)));
+    cluster.runForSeconds(3);
+    assertThat(getStatus("2").millisSinceRequest()).isBetween(1_000L, 3_100L);
+  }
+
+  private ProducerStatus getStatus(String name) {
+    return cluster
+        .waitFor(cluster.admin.explainSeal(SimulatedControlPlane.SOURCE, null, Long.MAX_VALUE))
+        .producers()
+        .stream()
+        .filter(producer -> producer.name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private long getLogVersion(String name) {

@@ -136,6 +136,7 @@ public final class NodeAssembly {
             journal == null ? List.of() : getOutputEnds(journal),
             Runtime.getRuntime().maxMemory() / countProcessNodes());
     agent.setRepairCheck(this::isRepairing);
+    agent.setRequiredCopyCheck(this::lacksRequiredCopy);
     startDataRoles();
     startBarrierReporter();
     if (hasRole(NodeRole.CONTROLLER)) {
@@ -200,6 +201,12 @@ public final class NodeAssembly {
     return !isReady()
         || (ingest != null && ingest.getRepairingLogCount() > 0)
         || !ShardRepairCheck.isRepaired(getMetadata(), context.node().id(), getShardStatuses());
+  }
+
+  /** Omits the shards, whose copies the leader counts from their reports. */
+  private boolean lacksRequiredCopy() {
+    return (controller != null && !controller.isReady())
+        || (ingest != null && ingest.lacksRequiredCopy());
   }
 
   private static List<LogPosition> getOutputEnds(FileJournal journal) {

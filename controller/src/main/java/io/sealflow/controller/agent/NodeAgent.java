@@ -80,6 +80,7 @@ public final class NodeAgent {
   private @Nullable Consumer<NodeReport> localLeader;
   private Supplier<Map<LogId, Double>> eventRates = Map::of;
   private BooleanSupplier isRepairing = () -> !isReady();
+  private BooleanSupplier lacksRequiredCopy = () -> false;
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
     this(context, controllerIds, List.of(), List.of(), 0);
@@ -220,6 +221,11 @@ public final class NodeAgent {
     isRepairing = check;
   }
 
+  /** Sets the source of {@link NodeLoad#lacksRequiredCopy}. */
+  public void setRequiredCopyCheck(BooleanSupplier check) {
+    lacksRequiredCopy = check;
+  }
+
   /** Makes this node the root of the tree: its metadata is now written by the local leader. */
   public void startLeading(long term, Consumer<NodeReport> reportHandler) {
     localLeader = reportHandler;
@@ -248,7 +254,12 @@ public final class NodeAgent {
         .loop()
         .scheduleRepeating(
             NodeLoad.PERIOD,
-            () -> unreportedLoad = new NodeLoad(meter.pollBusyShare(), ingestLoadSource.get()));
+            () ->
+                unreportedLoad =
+                    new NodeLoad(
+                        meter.pollBusyShare(),
+                        ingestLoadSource.get(),
+                        lacksRequiredCopy.getAsBoolean()));
   }
 
   private void handlePathChange() {

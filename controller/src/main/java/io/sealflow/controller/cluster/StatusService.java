@@ -64,7 +64,7 @@ public final class StatusService {
     ProblemRegistry problems = context.getProblems();
     problems.addFinder(Problem.Kind.NODE_DOWN, this::describeAbsentNodes);
     problems.addFinder(
-        Problem.Kind.NODE_DOWN, new IncompleteWorkers(context, shardReports)::describeProblems);
+        Problem.Kind.NODE_DOWN, new IncompleteNodes(context, shardReports)::describeProblems);
     problems.addFinder(
         Problem.Kind.SHARD_STOPPED,
         () -> shardReports.getAlarms().stream().map(StatusService::describeAlarm));

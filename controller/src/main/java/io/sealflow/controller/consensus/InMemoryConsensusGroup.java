@@ -117,7 +117,7 @@ public final class InMemoryConsensusGroup {
 
     @Override
     public boolean isVoter() {
-      return true;
+      return isInMajority.test(nodeId);
     }
 
     @Override

@@ -99,6 +99,12 @@ public final class NodeLoads {
         .toList();
   }
 
+  /** Returns {@link NodeLoad#lacksRequiredCopy} of the node's latest report, or false. */
+  public boolean lacksRequiredCopy(int nodeId) {
+    Deque<Sample> nodeSamples = samples.get(nodeId);
+    return nodeSamples != null && nodeSamples.getLast().load().lacksRequiredCopy();
+  }
+
   public long countReports(int nodeId, Duration window) {
     return getRecentLoads(nodeId, window).count();
   }

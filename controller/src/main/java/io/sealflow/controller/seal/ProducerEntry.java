@@ -42,6 +42,9 @@ final class ProducerEntry {
   /** When {@link #committedOffset} last advanced, or when this term began. */
   long lastCommitNanos;
 
+  /** When its last sequence number last advanced, or when this term began. */
+  private long lastEventNanos;
+
   long lastMarkNanos;
   long lastContactNanos = NEVER;
 
@@ -77,6 +80,7 @@ final class ProducerEntry {
   ProducerEntry(ProducerRecord record, long nowNanos) {
     this.record = record;
     lastCommitNanos = nowNanos;
+    lastEventNanos = nowNanos;
     lastMarkNanos = nowNanos;
     sessionStartNanos = nowNanos;
     lease = new Lease(nowNanos);
@@ -160,10 +164,21 @@ final class ProducerEntry {
     // Until it commits a later entry, a replica may report the state of the log's former name.
     long reportedSequence =
         report.committedOffset() > record.endOffset() ? report.lastSequence() : -1;
+    if (reportedSequence > lastSequence) {
+      lastEventNanos = nowNanos;
+    }
     if (reportedSequence > lastSequence || hasNewSeal) {
       lastSequence = Math.max(lastSequence, reportedSequence);
       lease.recordAppend(nowNanos);
     }
+  }
+
+  /**
+   * Returns when a gateway's client last joined or appended an entry. For a self-sealing source the
+   * gateway appends marks without a request, so only new events count.
+   */
+  long getLastRequestNanos(boolean isSelfSealing) {
+    return Math.max(isSelfSealing ? lastEventNanos : lastCommitNanos, sessionStartNanos);
   }
 
   void addEventTimes(EventTimeBound bound, long offset) {

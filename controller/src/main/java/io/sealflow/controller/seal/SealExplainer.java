@@ -36,7 +36,7 @@ public final class SealExplainer {
         closedBefore,
         metadata.getProducerSet(source.getIndex()).membershipVersion(),
         source.getProducers().stream()
-            .map(producer -> createStatus(producer, request, closedBefore))
+            .map(producer -> createStatus(source, producer, request, closedBefore))
             .toList(),
         isClosed ? findAgreement(source, request) : null,
         source.getSource().isSelfSealing(),
@@ -49,7 +49,7 @@ public final class SealExplainer {
   }
 
   private ProducerStatus createStatus(
-      ProducerEntry producer, ExplainSeal request, long closedBefore) {
+      SourceProgress source, ProducerEntry producer, ExplainSeal request, long closedBefore) {
     long sealedTime = getTime(producer.getSealedRegion(), request);
     long nowNanos = context.getLoop().getMonotonicNanos();
     return new ProducerStatus(
@@ -62,7 +62,11 @@ public final class SealExplainer {
         producer.lastContactNanos == ProducerEntry.NEVER
             ? ProducerStatus.NEVER
             : TimeUnit.NANOSECONDS.toMillis(nowNanos - producer.lastContactNanos),
-        producer.stallCause != null);
+        producer.stallCause != null,
+        producer.record.hasProxiedWriter()
+            ? TimeUnit.NANOSECONDS.toMillis(
+                nowNanos - producer.getLastRequestNanos(source.getSource().isSelfSealing()))
+            : null);
   }
 
   /** Undoes the membership changes that came after the partition had closed. */

@@ -9,6 +9,7 @@ import io.sealflow.protocol.metadata.ProducerRecord;
 import io.sealflow.protocol.seal.SealMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ record OpenWindow(
    *
    * @param millisSinceContact -1 for a producer that has not connected. A gateway keeps up the
    *     contact for its HTTP producers
+   * @param millisSinceRequest -1 unless it is an HTTP producer
    * @param millisSinceSeal -1 for a producer that has not sealed
    * @param stoppedSealing whether a stall alarm names it
    */
@@ -43,6 +45,7 @@ record OpenWindow(
       boolean expired,
       String sealedBefore,
       long millisSinceContact,
+      long millisSinceRequest,
       long millisSinceSeal,
       boolean stoppedSealing) {}
 
@@ -80,6 +83,7 @@ record OpenWindow(
         producer.state() == ProducerRecord.State.EXPIRED,
         formatSealedTime(producer.sealedBefore()),
         producer.millisSinceContact(),
+        Objects.requireNonNullElse(producer.millisSinceRequest(), ProducerStatus.NEVER),
         producer.millisSinceMark(),
         producer.isOverdue());
   }

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{name: string, expired: boolean, sealed_before: string, millis_since_contact: number, millis_since_seal: number,
- *   stopped_sealing: boolean}} Producer
+ *   millis_since_request: number, stopped_sealing: boolean}} Producer
  * @typedef {{component: string, source: string, field: ?string, start: ?string, required_seal: ?string,
  *   member_count: number, awaited_count: number, awaited: Producer[]}} OpenWindow
  * @typedef {{name: string, components: string[], lag_steps: number, stopped_stages: string[]}} Sink
@@ -154,9 +154,10 @@ function formatRemoval(source, name) {
  * Heartbeats show only that a session is open: a gateway sends them for a silent HTTP producer too.
  * @type {(producer: Producer, source: string) => HTMLElement}
  */
-function createProducerItem({name, expired, sealed_before, millis_since_contact, millis_since_seal, stopped_sealing}, source) {
+function createProducerItem({name, expired, sealed_before, millis_since_contact, millis_since_request, millis_since_seal, stopped_sealing}, source) {
   const sealAge = millis_since_seal < 0 ? '' : `, last seal ${Math.round(millis_since_seal / 1000)} s ago`;
   const seal = sealed_before === 'start' ? 'nothing sealed' : `sealed before ${sealed_before}${sealAge}`;
+  const requestAge = millis_since_request < 0 ? '' : `, no request for ${Math.round(millis_since_request / 1000)} s`;
   const isConnected = millis_since_contact >= 0 && millis_since_contact < MAX_HEARTBEAT_GAP_MILLIS;
   const contact = isConnected ? 'session open'
     : millis_since_contact < 0 ? 'no contact' : `last contact ${Math.round(millis_since_contact / 1000)} s ago`;
@@ -164,7 +165,7 @@ function createProducerItem({name, expired, sealed_before, millis_since_contact,
   const state = stopped_sealing
     ? createElement('span', {class: 'warning'}, remedy, createElement('code', {}, formatRemoval(source, name)))
     : contact;
-  return createElement('li', {}, createElement('code', {}, name), ` ${expired ? 'session expired, ' : ''}${seal}, `, state);
+  return createElement('li', {}, createElement('code', {}, name), ` ${expired ? 'session expired, ' : ''}${seal}${requestAge}, `, state);
 }
 
 /** @type {(openWindow: OpenWindow) => string} */

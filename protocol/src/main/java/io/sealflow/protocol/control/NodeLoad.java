@@ -1,6 +1,7 @@
 package io.sealflow.protocol.control;
 
 import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.time.Duration;
 import java.util.List;
 
@@ -8,8 +9,13 @@ import java.util.List;
  * What a node has measured during one {@link #PERIOD}.
  *
  * @param busyShare the share of time, from 0 to 1, for which its event loop was not waiting
+ * @param lacksRequiredCopy whether, at the end of the period, its ingest role or its controller may
+ *     lack data that has fewer than three other copies
  */
-public record NodeLoad(double busyShare, Ingest ingest) {
+public record NodeLoad(
+    double busyShare,
+    Ingest ingest,
+    @SinceRevision(value = 5, isOptional = true) boolean lacksRequiredCopy) {
   public static final Duration PERIOD = Duration.ofSeconds(2);
 
   /**

@@ -33,6 +33,8 @@ public record SealExplanation(
    * @param millisSinceMark since its marks last advanced, as seen by this leader, or {@link #NEVER}
    * @param millisSinceContact since an ingest node last heard from it, or {@link #NEVER}
    * @param isOverdue whether a stall alarm names it for not sealing
+   * @param millisSinceRequest since a gateway last accepted a request of it, or since this leader's
+   *     term began; null unless a gateway writes its log
    */
   public record ProducerStatus(
       String name,
@@ -40,7 +42,8 @@ public record SealExplanation(
       long sealedBefore,
       long millisSinceMark,
       long millisSinceContact,
-      boolean isOverdue) {
+      boolean isOverdue,
+      @SinceRevision(value = 5, isOptional = true) @Nullable Long millisSinceRequest) {
     public static final long NEVER = -1;
   }
 

@@ -12,6 +12,7 @@ import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogMap;
 import io.sealflow.protocol.id.LogPosition;
+import io.sealflow.protocol.id.Replication;
 import io.sealflow.protocol.log.CommittedLogs;
 import io.sealflow.protocol.log.LogEntry;
 import io.sealflow.protocol.log.LogMessages;
@@ -194,6 +195,32 @@ public final class IngestRole implements CommittedLogs, ProducerProgress.Provide
             .filter(replica -> !replica.isRepaired(context.incarnation()))
             .count()
         : Math.max(1, journal.getLogs().size());
+  }
+
+  /** Returns whether this node may lack entries that have fewer than three other copies. */
+  public boolean lacksRequiredCopy() {
+    return !registered
+        || sortedReplicas.stream()
+            .filter(replica -> !replica.isRepaired(context.incarnation()))
+            .anyMatch(
+                replica ->
+                    replica.getRecord().segments().stream()
+                        .anyMatch(segment -> lacksRequiredCopy(replica, segment)));
+  }
+
+  private boolean lacksRequiredCopy(LogReplica replica, WrittenLog.Segment segment) {
+    int nodeId = context.node().id();
+    if (segment.indexOfNode(nodeId) < 0
+        || segment.getNodeIds().stream().filter(id -> id != nodeId && metadata.isLive(id)).count()
+            >= Replication.REPLICA_COUNT) {
+      return false;
+    }
+    if (segment.hasEnd()) {
+      return !replica.hasCompleteSegment(segment.number());
+    }
+    LogMessages.FetchEntries gap = replica.findGap();
+    return !replica.hasIntactTail(context.incarnation())
+        || (gap != null && gap.fromOffset() >= segment.startOffset());
   }
 
   /** Returns null unless this node is a replica of the open segment of {@code log}. */

@@ -17,10 +17,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Finds the workers that send heartbeats, but have long lacked a working replica of a shard that
- * has too few. A replica with an alarm is reported by that alarm.
+ * Finds the nodes that send heartbeats, but have long lacked their copy of a shard, a log or the
+ * metadata that has too few. A shard's replica with an alarm is reported by that alarm.
  */
-final class IncompleteWorkers {
+final class IncompleteNodes {
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);
 
   private final LeaderContext context;
@@ -28,7 +28,7 @@ final class IncompleteWorkers {
   private final ShardReports shardReports;
   private final Map<Integer, Long> startNanosByNode = new TreeMap<>();
 
-  IncompleteWorkers(LeaderContext context, ShardReports shardReports) {
+  IncompleteNodes(LeaderContext context, ShardReports shardReports) {
     this.context = context;
     this.shardReports = shardReports;
     metadata = context.getMetadata();
@@ -44,7 +44,7 @@ final class IncompleteWorkers {
                 startNanosByNode.getOrDefault(node.spec().id(), Long.MAX_VALUE) <= maxStartNanos)
         .map(
             node ->
-                "Node %s has been repairing for over %d s, so a shard has fewer than three working replicas. Stop no other node. If it does not finish, check its log and its network link."
+                "Node %s has been repairing for over %d s, so some of its data has fewer than three working replicas. Stop no other node. If it does not finish, check its log, its disk and its network link."
                     .formatted(node.spec().name(), STALL_TIME.toSeconds()));
   }
 
@@ -65,6 +65,10 @@ final class IncompleteWorkers {
             .forEach(nodeIds::add);
       }
     }
+    metadata.getNodes().stream()
+        .map(node -> node.spec().id())
+        .filter(nodeId -> metadata.isLive(nodeId) && context.getLoads().lacksRequiredCopy(nodeId))
+        .forEach(nodeIds::add);
     long nowNanos = context.getLoop().getMonotonicNanos();
     startNanosByNode.keySet().retainAll(nodeIds);
     nodeIds.forEach(nodeId -> startNanosByNode.putIfAbsent(nodeId, nowNanos));
