@@ -94,7 +94,7 @@ class RetainedStateTest {
       predecessor.close();
       StageEngine successor = createEngine(directory.openDirectory("successor"));
       var input = new DataInputStream(new ByteArrayInputStream(snapshot));
-      var inherited = new InheritedState.Snapshot(input, directory, () -> {}, retained);
+      var inherited = new InheritedState.Snapshot(input, directory, _ -> {}, retained);
       successor
           .restoreSections(new InheritedState(List.of(inherited), Set.of("results"), Map.of()))
           .complete();

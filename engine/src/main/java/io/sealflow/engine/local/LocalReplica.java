@@ -123,7 +123,7 @@ final class LocalReplica {
     return new InheritedState.Snapshot(
         openInput(snapshot),
         directory,
-        () -> {},
+        _ -> {},
         retainsState ? engine.retainState() : RetainedState.NONE);
   }
 

@@ -5,7 +5,14 @@ package io.sealflow.protocol.engine;
  * peer.
  */
 public final class CorruptFileException extends RuntimeException {
+  private final String fileName;
+
   public CorruptFileException(String fileName, long position) {
     super("the file " + fileName + " has a wrong checksum in the block at byte " + position);
+    this.fileName = fileName;
+  }
+
+  public String getFileName() {
+    return fileName;
   }
 }

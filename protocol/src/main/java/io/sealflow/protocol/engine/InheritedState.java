@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * What a new shard takes over at a barrier.
@@ -43,13 +44,16 @@ public record InheritedState(
    * spill files.
    *
    * @param input supports {@code mark} and {@code reset}
-   * @param onCorruption runs, on any thread, if one of these files is corrupt
+   * @param onCorruption takes, on any thread, the name of a corrupt file that the reader has met
    * @param retained from the engine that wrote the snapshot
    */
   public record Snapshot(
-      DataInputStream input, Disk spillDirectory, Runnable onCorruption, RetainedState retained) {
+      DataInputStream input,
+      Disk spillDirectory,
+      Consumer<String> onCorruption,
+      RetainedState retained) {
     public Snapshot(DataInputStream input, Disk spillDirectory) {
-      this(input, spillDirectory, () -> {}, RetainedState.NONE);
+      this(input, spillDirectory, fileName -> {}, RetainedState.NONE);
     }
   }
 }

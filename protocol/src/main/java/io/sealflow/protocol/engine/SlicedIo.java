@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The remainder of a read or write of a stream, which is done in short slices so that the event
@@ -54,17 +55,17 @@ public interface SlicedIo {
   }
 
   /**
-   * Returns these slices, which run {@code listener} before they throw a {@link
+   * Returns these slices, which pass the file name to {@code listener} before they throw a {@link
    * CorruptFileException}.
    */
-  default SlicedIo onCorruption(Runnable listener) {
+  default SlicedIo onCorruption(Consumer<String> listener) {
     return new SlicedIo() {
       @Override
       public boolean proceed() throws IOException {
         try {
           return SlicedIo.this.proceed();
         } catch (CorruptFileException e) {
-          listener.run();
+          listener.accept(e.getFileName());
           throw e;
         }
       }

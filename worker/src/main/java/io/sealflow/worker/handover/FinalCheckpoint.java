@@ -8,6 +8,7 @@ import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.LogEnd;
 import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.metadata.StageHandover;
+import io.sealflow.store.RunFileName;
 import io.sealflow.worker.arrival.OutputDifference;
 import io.sealflow.worker.checkpoint.CheckpointDownload;
 import io.sealflow.worker.checkpoint.CheckpointEndpoint;
@@ -108,7 +109,14 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
   SlicedIo openSnapshot(Consumer<InheritedState.Snapshot> consumer) {
     int openedCopy = copyNumber;
-    Runnable onCorruption = () -> lastCorruptCopy.accumulateAndGet(openedCopy, Math::max);
+    Manifest manifest = Objects.requireNonNull(store.getManifest());
+    Consumer<String> onCorruption =
+        fileName -> {
+          RunFileName run = RunFileName.parseName(fileName);
+          if (run == null || containsRun(manifest, run)) {
+            lastCorruptCopy.accumulateAndGet(openedCopy, Math::max);
+          }
+        };
     return readSnapshot(
             context,
             store,
@@ -120,8 +128,11 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
         .onCorruption(onCorruption);
   }
 
-  boolean isCorrupt() {
-    return lastCorruptCopy.get() == copyNumber;
+  /** A successor links the runs that it inherits under other numbers. */
+  private static boolean containsRun(Manifest manifest, RunFileName run) {
+    return manifest.getFileNames().stream()
+        .map(RunFileName::parseName)
+        .anyMatch(name -> name != null && name.contentHash().equals(run.contentHash()));
   }
 
   /**
@@ -129,7 +140,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
    * corrupt spill file, so other nodes would copy it. The next download starts at another node.
    */
   void discardCorruptCopy() {
-    if (isCorrupt()) {
+    if (lastCorruptCopy.get() == copyNumber) {
       copyNumber++;
       retained.close();
       server.releaseFiles();

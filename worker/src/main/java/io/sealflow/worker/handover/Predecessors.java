@@ -7,6 +7,7 @@ import io.sealflow.protocol.metadata.ComponentStart;
 import io.sealflow.protocol.metadata.Handover;
 import io.sealflow.protocol.metadata.PipelineVersions;
 import io.sealflow.protocol.metadata.StageShards;
+import io.sealflow.store.RunFileName;
 import io.sealflow.worker.shard.ShardContext;
 import io.sealflow.worker.shard.ShardId;
 import java.util.ArrayList;
@@ -101,16 +102,17 @@ public final class Predecessors {
             () ->
                 restorer
                     .start(createState.apply(snapshots))
-                    .onCorruption(() -> ensureCorruptionIsReported(snapshots)));
+                    .onCorruption(fileName -> reportCorruptRun(snapshots, fileName)));
   }
 
   /**
-   * The end of a restore reads the files of all {@code snapshots} together. Unless a copy is
-   * discarded, each further restore would fail at the same block.
+   * Any phase of a restore can read the runs of all {@code snapshots}. Unless the copy with the
+   * corrupt run is discarded, each further restore would fail at the same block. The other copies
+   * must stay, because they can be the last intact replicas of their shards.
    */
-  private void ensureCorruptionIsReported(List<InheritedState.Snapshot> snapshots) {
-    if (checkpoints.stream().noneMatch(FinalCheckpoint::isCorrupt)) {
-      snapshots.forEach(snapshot -> snapshot.onCorruption().run());
+  private static void reportCorruptRun(List<InheritedState.Snapshot> snapshots, String fileName) {
+    if (RunFileName.parseName(fileName) != null) {
+      snapshots.forEach(snapshot -> snapshot.onCorruption().accept(fileName));
     }
   }
 }
