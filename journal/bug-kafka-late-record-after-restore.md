@@ -13,19 +13,39 @@ Several imports share the topic, so a dead letter now names its consumer group, 
 
 **Cost.** Such a start reads the whole dead-letter topic.
 
-**What remains, by reading.** A late record counts if 0.4.0 wrote its dead letter, or Kafka has deleted that.
-
 **Tests.** `KafkaRepeatedOffsetsTest.lateRecordIsNotSavedWhenItsOffsetIsImportedAgain`, `RepeatedOffsetsTest`.
 
-## The opposite direction (open)
+## Dead letters that the replay did not see
+
+Both were leads from reading the fix, and were then reproduced with real processes.
+
+| Case | Cause | Fix |
+|---|---|---|
+| 0.4.0 had written the dead letter | It names no group | Its reason names the source. It counts unless Kafka lists the group of another import of that topic into a source of that name, as of a second cluster |
+| Another import has an open transaction in the topic | The end of a `read_committed` consumer precedes that transaction, and so all later dead letters | The start reads up to the uncommitted end, which waits for the transaction |
+
+**What remains.** A late record is saved if Kafka has deleted its dead letter, or if that is of 0.4.0 and two such groups exist. Nothing then tells which cluster refused it, and omitting a valid record would be worse.
+
+**Tests.** The other three tests of `KafkaRepeatedOffsetsTest` whose names start with `lateRecord`.
+
+## The opposite direction
 
 Another independent model-run test had 300 records that were 100 s out of order, and that their slices saved. In the replay three became dead letters, and three delivered totals shrank.
-These options were compared by reading; none was built.
 
-| Option | Why not |
+| Option | Result |
 |---|---|
 | Refuse each record that is behind the lateness of its predecessors | All 300 would be dead letters in an ordinary run. The confirmed time also depends on the clock and on restarts, so a replay could still differ |
-| Seal nothing until the replay has passed the lost offsets, or only behind their earliest remaining time | It is safe, and the likely fix. It needs the end of those offsets, which the operator's reset overwrites, so the import would have to go back by itself |
-| The same, up to the end of the partition | After a long outage, the whole backlog would stay in open windows |
+| Seal nothing until the replay has passed the lost offsets | A restore to an old point would keep hours in open windows. If those fill the disk, the replay never ends |
+| Treat everything up to the partition's end as lost, whenever an operator has set the offset | It stores nothing. But it would also read a whole topic twice at a first start, and one ancient record would hold all its windows |
+| **Seal only behind the earliest remaining time of the lost offsets** | Chosen |
 
-`KafkaRepeatedOffsetsTest.knownBugSavedRecordIsLateInAnotherSlice` expects the failure. It shows the cause without a restore, because a replay's slices are not repeatable.
+The operator's reset overwrites the end of the lost offsets. So the start that detects the loss stores it first, in the consumer group `GROUP:replay` (`ReplayEnds`).
+The next start reads the event times up to there (`ReplayScanner`), and its labels carry the end through restarts. Together with the dead letters, each lost record gets its first outcome.
+
+**Wrong guess: a margin for uncommitted slices can simply extend the lost offsets.** Late records that arrived during the outage then held the seal back, and would have entered windows that the lost history had delivered. A slice now ends at the committed offset and seals there, and the margin limits only later seals.
+
+**Cost.** The lost records are parsed twice, the first time on one thread and before any is sent. Records within the margin are late only if they are behind the seal at the committed offset.
+
+**What remains.** No end is stored if the operator sets the offsets without the start that names them, or if an ACL denies the second group, which gives a warning. Nor is there such a start if only records after the last commit were lost. The lost seal itself is not stored, so a record from after the last commit can still enter a window that was delivered.
+
+**Tests.** `KafkaImportRestoreTest`, on a real restore, `ReplayTimesTest` and `RepeatedOffsetsTest`.

@@ -26,4 +26,12 @@ A cost of that fix, reproduced with a broker that advertises a closed port: the 
 
 **What remains.** A start fails, and names the broker, while a coordinator is unreachable for the import but live for Kafka. Without `Describe` on that topic, every listed broker counts as a coordinator.
 
-**Test.** `KafkaUnreachableBrokerTest`. The repetition after a coordinator's death has no test.
+These ways to do without that coordinator were compared by reading, and not built:
+
+| Option | Why not |
+|---|---|
+| Ask only the coordinators of the ids that could overlap | Every count up to the number of partitions is possible, and those ids hash to all coordinators |
+| Each import claims its count in a second consumer group | That group's coordinator becomes necessary for every start, and may be the same broker. Imports of 0.4.0 claim nothing, so the list would stay too |
+| Open the producers before reading the offsets, and confirm their sessions inside each transaction | It needs no list, and is the likely fix. But each commit would wait for a round trip of every partition's log, also under backpressure |
+
+**Test.** `KafkaUnreachableBrokerTest`, which also has the expected failure. The repetition after a coordinator's death has no test.

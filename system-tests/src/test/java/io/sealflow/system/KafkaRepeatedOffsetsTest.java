@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,9 +29,10 @@ class KafkaRepeatedOffsetsTest {
         upgraded: {fields: {id: int64}}
         lost: {fields: {id: int64, time: timestamp}, seal: [time]}
         restored: {fields: {id: int64, time: timestamp}, seal: [time]}
-        live: {fields: {id: int64, time: timestamp}, seal: [time]}
-        replayed: {fields: {id: int64, time: timestamp}, seal: [time]}
-      sinks: [upgraded, lost, restored, live, replayed]
+        legacy: {fields: {id: int64, time: timestamp}, seal: [time]}
+        shared: {fields: {id: int64, time: timestamp}, seal: [time]}
+        blocked: {fields: {id: int64, time: timestamp}, seal: [time]}
+      sinks: [upgraded, lost, restored, legacy, shared, blocked]
       """;
 
   @TempDir static Path directory;
@@ -112,29 +113,81 @@ class KafkaRepeatedOffsetsTest {
     assertThat(broker.readCommitted("payments.dead-letter")).hasSize(3);
   }
 
-  /**
-   * An expected failure; see journal/bug-kafka-late-record-after-restore.md. The second topic
-   * stands for a replay of the first one whose slice ends before the last record.
-   */
   @Test
-  void knownBugSavedRecordIsLateInAnotherSlice() throws Exception {
-    String[] values =
-        IntStream.range(0, 21)
-            .mapToObj(id -> formatEvent(id, 1000L * (id % 20)))
-            .toArray(String[]::new);
-    broker.createTopic("live", 1);
-    sendValues("live", values);
-    importRecords("live", "live", 21, "--max-lateness=5s");
-    assertThat(pipeline.readDrained("live")).hasSize(21);
+  void lateRecordOfAnEarlierReleaseIsKnownByTheSourceInItsReason() throws Exception {
+    createTopics("legacy");
+    sendLateDeadLetter("legacy", 1, "legacy", null);
+    sendLateDeadLetter("legacy", 2, "other", null);
 
-    broker.createTopic("replayed", 1);
-    sendValues("replayed", Arrays.copyOf(values, 20));
-    importRecords("replayed", "replayed", 20, "--max-lateness=5s");
-    sendValues("replayed", values[20]);
-    // A transaction marker has taken the offset 20.
-    importRecords("replayed", "replayed", 22, "--max-lateness=5s");
+    importRecords("legacy", "legacy", 3, "--max-lateness=5s");
 
-    assertThat(pipeline.readDrained("replayed")).hasSize(20);
+    assertThat(pipeline.readDrained("legacy"))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrder(0L, 2L);
+  }
+
+  @Test
+  void lateRecordOfAnEarlierReleaseIsSavedIfAnotherClusterMayHaveRefusedIt() throws Exception {
+    createTopics("shared");
+    sendLateDeadLetter("shared", 1, "shared", null);
+    var offsets = Map.of(new TopicPartition("shared", 0), new OffsetAndMetadata(3));
+    broker.admin.alterConsumerGroupOffsets("sealflow-other-shared-0-shared", offsets).all().get();
+
+    importRecords("shared", "shared", 3, "--max-lateness=5s");
+
+    assertThat(pipeline.readDrained("shared")).hasSize(3);
+  }
+
+  @Test
+  void lateRecordIsFoundBehindAnOpenTransaction() throws Exception {
+    createTopics("blocked");
+    // Kafka aborts the transaction after its timeout, which outlasts the start of the import.
+    try (var open =
+        new KafkaProducer<>(
+            Map.of(
+                "bootstrap.servers", broker.address,
+                "transactional.id", "open",
+                "transaction.timeout.ms", "20000"),
+            new StringSerializer(),
+            new StringSerializer())) {
+      open.initTransactions();
+      open.beginTransaction();
+      open.send(new ProducerRecord<>("blocked.dead-letter", "aborted")).get();
+      sendLateDeadLetter("blocked", 1, "blocked", getGroup("blocked", "blocked"));
+
+      importRecords("blocked", "blocked", 3, "--max-lateness=5s");
+    }
+
+    assertThat(pipeline.readDrained("blocked"))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrder(0L, 2L);
+  }
+
+  /** Sends three events to {@code topic}, and sets the offset of its import as after a restore. */
+  private static void createTopics(String topic) throws Exception {
+    broker.createTopic(topic, 1);
+    broker.createTopic(topic + ".dead-letter", 1);
+    sendValues(topic, formatEvent(0, 0), formatEvent(1, 0), formatEvent(2, 0));
+    setOffset(topic, topic, "");
+  }
+
+  /** {@code group} is null for a dead letter of release 0.4.0. */
+  private static void sendLateDeadLetter(String topic, int offset, String source, String group) {
+    var record = new ProducerRecord<String, String>(topic + ".dead-letter", formatEvent(offset, 0));
+    String reason = "partition (time=2026-01-01T00:00:00Z) of source '" + source + "' is sealed";
+    record
+        .headers()
+        .add("sealflow-origin", (topic + "-0@" + offset).getBytes(UTF_8))
+        .add("sealflow-code", "WINDOW_SEALED".getBytes(UTF_8))
+        .add("sealflow-reason", reason.getBytes(UTF_8));
+    if (group != null) {
+      record.headers().add("sealflow-group", group.getBytes(UTF_8));
+    }
+    try (var writer = broker.createTransactionalProducer(record.topic())) {
+      writer.beginTransaction();
+      writer.send(record);
+      writer.commitTransaction();
+    }
   }
 
   private static String formatEvent(int id, long offsetMillis) {

@@ -3,22 +3,22 @@ package io.sealflow.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealflow.client.ProducerException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.header.Header;
 
 /** Reads the committed dead letters for the import with the consumer group {@code groupId}. */
 record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-
   /** Returns the origins of all dead letters, also those of other imports. */
   Set<String> readOrigins() {
     Set<String> origins = new HashSet<>();
@@ -27,24 +27,38 @@ record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
   }
 
   /**
-   * Returns, by partition and offset, the hashes of the values that this import has found late at
-   * or after {@code starts}.
+   * Returns, by partition and offset, the hashes of the values that this import into {@code source}
+   * has found late at or after {@code starts}.
    */
   Map<TopicPartition, Map<Long, Integer>> readLateValueHashes(
-      Map<TopicPartition, OffsetAndMetadata> starts) {
+      Map<TopicPartition, OffsetAndMetadata> starts, String source) {
     Map<String, TopicPartition> partitionsByName = new HashMap<>();
     starts.keySet().forEach(partition -> partitionsByName.put(partition.toString(), partition));
     Map<TopicPartition, Map<Long, Integer>> hashes = new HashMap<>();
+    Map<String, Boolean> isOnlyImportByTopic = new HashMap<>();
     readRecords(
         record -> {
           String[] origin = getHeader(record, PartitionImport.ORIGIN_HEADER).split("@", -1);
           TopicPartition partition = origin.length == 2 ? partitionsByName.get(origin[0]) : null;
           OffsetAndMetadata start = partition == null ? null : starts.get(partition);
-          if (start != null
-              && getHeader(record, PartitionImport.GROUP_HEADER).equals(groupId)
-              && getHeader(record, PartitionImport.CODE_HEADER)
-                  .equals(ProducerException.Code.WINDOW_SEALED.name())
-              && Long.parseLong(origin[1]) >= start.offset()) {
+          if (partition == null
+              || start == null
+              || !getHeader(record, PartitionImport.CODE_HEADER)
+                  .equals(ProducerException.Code.WINDOW_SEALED.name())) {
+            return;
+          }
+          String group = getHeader(record, PartitionImport.GROUP_HEADER);
+          // Release 0.4.0 named no group, but its reason names the source.
+          boolean isLegacy =
+              group.isEmpty()
+                  && getHeader(record, PartitionImport.REASON_HEADER)
+                      .contains(") of source '" + source + "' is sealed");
+          if ((isLegacy || group.equals(groupId))
+              && Long.parseLong(origin[1]) >= start.offset()
+              && (!isLegacy
+                  || isOnlyImportByTopic.computeIfAbsent(
+                      partition.topic(),
+                      imported -> ImportGroups.isOnlyImport(kafka, groupId, source, imported)))) {
             hashes
                 .computeIfAbsent(partition, _ -> new HashMap<>())
                 .put(Long.parseLong(origin[1]), RepeatedOffsets.hashValue(record));
@@ -67,11 +81,13 @@ record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
               .toList();
       scanner.assign(partitions);
       scanner.seekToBeginning(partitions);
-      Map<TopicPartition, Long> endOffsets = scanner.endOffsets(partitions);
-      while (endOffsets.entrySet().stream()
-          .anyMatch(end -> scanner.position(end.getKey()) < end.getValue())) {
-        scanner.poll(POLL_TIMEOUT).forEach(action);
-      }
+      // The scanner's own end precedes an open transaction, and so the dead letters behind that.
+      var ranges = new OffsetRangeReader(scanner, kafka.listEndOffsets(topic, partitions.size()));
+      while (ranges.pollRecords((_, records) -> records.forEach(action))) {}
+    } catch (InterruptedException exception) {
+      throw new InterruptException(exception);
+    } catch (ExecutionException exception) {
+      throw new KafkaException("cannot read the end of the topic '" + topic + "'", exception);
     }
   }
 }

@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
@@ -45,6 +47,21 @@ final class ImportGroups {
       throw new IllegalStateException(
           "an import into the source '%s' has taken the same consumer group; restart this import, which then uses another group"
               .formatted(owner));
+    }
+  }
+
+  /**
+   * Returns whether no group other than {@code groupId} is named like an import of {@code topic}
+   * into {@code source}, as that of another Sealflow cluster is.
+   */
+  static boolean isOnlyImport(KafkaClients kafka, String groupId, String source, String topic) {
+    Pattern format =
+        Pattern.compile(
+            "sealflow-.+-%s-.+-%s(?::\\d+)?".formatted(Pattern.quote(source), Pattern.quote(topic)));
+    try (Admin admin = kafka.createAdmin()) {
+      return admin.listGroups().all().toCompletionStage().toCompletableFuture().join().stream()
+          .map(GroupListing::groupId)
+          .noneMatch(group -> !group.equals(groupId) && format.matcher(group).matches());
     }
   }
 

@@ -5,7 +5,6 @@ import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.registry.TopicValueParser;
 import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -24,15 +23,16 @@ final class ImportStart {
       "start the import with another --producer-prefix, and replace the old producers: change the"
           + " prefix of their group with `sealflow deploy --replace`, or run `sealflow producers remove`";
 
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
-
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
   private final DeadLetterReader deadLetters;
+  private final ReplayEnds replayEnds;
+  private final String source;
   private final ValueFormat format;
   private final ExternalInput currentInput;
   private @Nullable Set<String> deadLetterOrigins;
   private @Nullable Map<TopicPartition, Map<Long, Integer>> lateValueHashes;
+  private @Nullable Map<TopicPartition, Long> storedReplayEnds;
 
   ImportStart(
       KafkaClients kafka,
@@ -41,7 +41,10 @@ final class ImportStart {
       String source,
       ImportOptions options) {
     String deadLetterTopic = options.deadLetterTopic();
-    deadLetters = new DeadLetterReader(kafka, deadLetterTopic, reader.groupMetadata().groupId());
+    String groupId = reader.groupMetadata().groupId();
+    deadLetters = new DeadLetterReader(kafka, deadLetterTopic, groupId);
+    replayEnds = new ReplayEnds(kafka, groupId);
+    this.source = source;
     format = options.format();
     this.reader = reader;
     currentInput = identity.getExternalInput();
@@ -72,6 +75,7 @@ final class ImportStart {
           }
         });
     if (!firstLostOffsets.isEmpty()) {
+      replayEnds.storeEnds(committedOffsets);
       throw new IllegalStateException(
           ("the cluster lacks imported records, as after a restore. To import them again, set the"
                   + " offsets of the consumer group '%s' to %s")
@@ -117,12 +121,11 @@ final class ImportStart {
     try (var scanner = kafka.createConsumer(reader.groupMetadata().groupId())) {
       scanner.assign(partitions);
       scanner.seek(partition, fromOffset);
-      while (rowCount.get() == 0 && scanner.position(partition) < toOffset) {
-        for (var record : scanner.poll(POLL_TIMEOUT)) {
-          if (record.offset() < toOffset) {
-            parser.parseValue(record.value(), record.offset());
-          }
-        }
+      var range = new OffsetRangeReader(scanner, Map.of(partition, toOffset));
+      while (rowCount.get() == 0
+          && range.pollRecords(
+              (_, records) ->
+                  records.forEach(record -> parser.parseValue(record.value(), record.offset())))) {
         parser.flush();
       }
     }
@@ -161,12 +164,23 @@ final class ImportStart {
     return committed == null
         ? RepeatedOffsets.NONE
         : RepeatedOffsets.findOffsets(
-            committed, lastSavedSequence, () -> getLateValueHashes(partition));
+            committed, lastSavedSequence, getStoredReplayEnd(partition), () -> getLateValueHashes(partition));
+  }
+
+  /** After the first commit that follows the operator's, the labels hold these ends. */
+  private long getStoredReplayEnd(TopicPartition partition) {
+    if (storedReplayEnds == null) {
+      storedReplayEnds =
+          committedOffsets.values().stream().anyMatch(OffsetLabel::isSetByOperator)
+              ? replayEnds.readEnds(committedOffsets.keySet())
+              : Map.of();
+    }
+    return storedReplayEnds.getOrDefault(partition, 0L);
   }
 
   private Map<Long, Integer> getLateValueHashes(TopicPartition partition) {
     if (lateValueHashes == null) {
-      lateValueHashes = deadLetters.readLateValueHashes(committedOffsets);
+      lateValueHashes = deadLetters.readLateValueHashes(committedOffsets, source);
     }
     return lateValueHashes.getOrDefault(partition, Map.of());
   }

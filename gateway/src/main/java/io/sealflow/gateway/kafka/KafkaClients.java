@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -158,14 +158,19 @@ public record KafkaClients(Map<String, String> properties) {
   /** Sums the ends of the first {@code partitionCount} partitions, with uncommitted records. */
   long sumEndOffsets(String topic, int partitionCount)
       throws InterruptedException, ExecutionException {
+    return listEndOffsets(topic, partitionCount).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns the ends of the first {@code partitionCount} partitions, with uncommitted records. */
+  Map<TopicPartition, Long> listEndOffsets(String topic, int partitionCount)
+      throws InterruptedException, ExecutionException {
     Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
     for (int index = 0; index < partitionCount; index++) {
       partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
     }
     try (Admin admin = createAdmin()) {
-      return queryTopic(() -> admin.listOffsets(partitions).all()).values().stream()
-          .mapToLong(ListOffsetsResultInfo::offset)
-          .sum();
+      return queryTopic(() -> admin.listOffsets(partitions).all()).entrySet().stream()
+          .collect(Collectors.toMap(Map.Entry::getKey, end -> end.getValue().offset()));
     }
   }
 

@@ -185,18 +185,30 @@ public final class KafkaImporter {
         reserveNames(identity, producers);
       }
       starts.checkNothingLost(producers, kafka);
+      ReplayScanner replays = new ReplayScanner(importOptions.format());
       producers.forEach(
           (partition, producer) -> {
             OffsetAndMetadata start = starts.findStart(partition, producer.getLastSavedSequence());
             starts.checkDeletedRecordsSaved(partition, producer, start.offset());
             reader.seek(partition, start);
+            long lastSequence = producer.getLastSavedSequence();
+            RepeatedOffsets repeated = starts.findRepeatedOffsets(partition, lastSequence);
+            PartitionSealer sealer = sealers.get(partition);
+            if (sealer != null) {
+              replays.addPartition(
+                  partition,
+                  Math.max(start.offset(), lastSequence + 1),
+                  repeated,
+                  producer.getSource(),
+                  sealer.getReplayTimes());
+            }
             imports.put(
                 partition,
                 new PartitionImport(
                     producer,
-                    sealers.get(partition),
+                    sealer,
                     start,
-                    starts.findRepeatedOffsets(partition, producer.getLastSavedSequence()),
+                    repeated,
                     importOptions.format(),
                     deadLetterTopic,
                     deadLetters::add));
@@ -209,6 +221,7 @@ public final class KafkaImporter {
       identity.checkUnchanged();
       ProducerOptions first = optionsOfPartition.apply(share.index());
       client.getAdminClient().removeObsoleteProducers(first.source(), first.name()).join();
+      replays.readTimes(kafka, reader.groupMetadata().groupId());
     }
   }
 

@@ -48,6 +48,10 @@ record OffsetLabel(
     return !label.matches() || label.group("sequence") == null;
   }
 
+  static boolean isSetByOperator(OffsetAndMetadata committed) {
+    return parse(committed).topicId().isEmpty();
+  }
+
   OffsetAndMetadata attachTo(OffsetAndMetadata position) {
     return new OffsetAndMetadata(
         position.offset(),

@@ -151,7 +151,7 @@ final class PartitionImport {
     if (sealer != null
         && needsRecords()
         && sealer.confirmIdleJump(() -> endOffset.getAsLong() <= end.offset())) {
-      setSliceResult(sealer.sealSentBatches());
+      setSliceResult(sealer.sealSentBatches(end.offset()));
     }
   }
 
@@ -246,7 +246,12 @@ final class PartitionImport {
 
   /** Ends the slice with the record that reaches {@code maxBytes}, which is positive. */
   void sendSlice(long maxBytes) {
-    int maxSliceEnd = limitToRetries(findSliceEnd(offsets, sentCount));
+    // New events would merge the checksums by which each restart detects that Kafka has replaced
+    // the records of retries.
+    int maxSliceEnd =
+        limitSlice(findSliceEnd(offsets, sentCount), producer.getLastSavedSequence() + 1);
+    // The seal of a lost history must precede the records that follow it.
+    maxSliceEnd = limitSlice(maxSliceEnd, repeatedOffsets.getReplayEndOffset());
     int sliceEnd = sentCount;
     while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes) {
       var record = records.get(sliceEnd++);
@@ -262,7 +267,7 @@ final class PartitionImport {
     // A restart does not read committed records again, so their seal must precede the commit.
     CompletableFuture<Void> flush = producer.flush();
     setSliceResult(
-        sealer == null ? flush : CompletableFuture.allOf(flush, sealer.sealSentBatches()));
+        sealer == null ? flush : CompletableFuture.allOf(flush, sealer.sealSentBatches(offsets[sliceEnd - 1] + 1)));
   }
 
   private void setSliceResult(CompletableFuture<Void> result) {
@@ -270,17 +275,13 @@ final class PartitionImport {
     sliceDeadlineNanos = System.nanoTime() + ROUND_TIMEOUT.toNanos();
   }
 
-  /**
-   * Ends a slice that starts with retries after the last of them. New events would merge the
-   * checksums by which each restart detects that Kafka has replaced those records.
-   */
-  private int limitToRetries(int sliceEnd) {
-    long lastSavedSequence = producer.getLastSavedSequence();
-    int retryEnd = sentCount;
-    while (retryEnd < sliceEnd && offsets[retryEnd] <= lastSavedSequence) {
-      retryEnd++;
+  /** Ends a slice that starts before {@code endOffset} there. */
+  private int limitSlice(int sliceEnd, long endOffset) {
+    int limitedEnd = sentCount;
+    while (limitedEnd < sliceEnd && offsets[limitedEnd] < endOffset) {
+      limitedEnd++;
     }
-    return retryEnd > sentCount ? retryEnd : sliceEnd;
+    return limitedEnd > sentCount ? limitedEnd : sliceEnd;
   }
 
   /** Returns the end of the longest slice from {@code start} whose refusals are all remembered. */

@@ -23,6 +23,7 @@ final class PartitionSealer implements RecordSender.BatchSender {
   private final SealSpec seal;
   private final ConfirmedEventTime eventTime;
   private final InstantSource clock;
+  private final ReplayTimes replayTimes;
 
   /** Completes when {@link #eventTime} has the times of all sent batches. */
   private CompletableFuture<Void> tracking = CompletableFuture.allOf();
@@ -42,6 +43,12 @@ final class PartitionSealer implements RecordSender.BatchSender {
     eventTime =
         new ConfirmedEventTime(
             maxLateness, producer.getSealedRegion().getMinTime(), MIN_FIRST_VOTE_COUNT);
+    replayTimes = new ReplayTimes(seal.timeField(), producer.getSealedRegion().getMinTime());
+  }
+
+  /** Returns the times that limit the seals, which must be added before the first batch. */
+  ReplayTimes getReplayTimes() {
+    return replayTimes;
   }
 
   /** Sets the function from the offset of a record in the next batches to its Kafka timestamp. */
@@ -66,9 +73,12 @@ final class PartitionSealer implements RecordSender.BatchSender {
     return result;
   }
 
-  /** Seals once the sent batches have their outcomes. Call no method before that completes. */
-  CompletableFuture<Void> sealSentBatches() {
-    return tracking.thenCompose(_ -> advanceSeal());
+  /**
+   * Seals once the sent batches, which precede {@code nextOffset}, have their outcomes. Call no
+   * method before that completes.
+   */
+  CompletableFuture<Void> sealSentBatches(long nextOffset) {
+    return tracking.thenCompose(_ -> advanceSeal(replayTimes.getMaxSealTime(nextOffset)));
   }
 
   long getJumpTime() {
@@ -85,8 +95,8 @@ final class PartitionSealer implements RecordSender.BatchSender {
     return eventTime.endExpiredVotes(clock.millis(), isAtEnd);
   }
 
-  private CompletableFuture<Void> advanceSeal() {
-    long time = eventTime.computeSealTime(clock.millis());
+  private CompletableFuture<Void> advanceSeal(long maxTime) {
+    long time = Math.min(maxTime, eventTime.computeSealTime(clock.millis()));
     boolean isAdvance =
         time != SealMap.OPEN
             && seal.roundDown(SealMap.ofAllKeys(time)).getMinTime()

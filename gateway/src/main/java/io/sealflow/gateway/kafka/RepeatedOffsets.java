@@ -18,11 +18,12 @@ import org.slf4j.LoggerFactory;
  * committed in front of the {@link OffsetLabel} until the import has passed them.
  */
 final class RepeatedOffsets {
-  static final RepeatedOffsets NONE = new RepeatedOffsets(0, Map.of());
+  static final RepeatedOffsets NONE = new RepeatedOffsets(0, 0, Map.of());
 
   /** The labels of release 0.4.0 and earlier lack this prefix. */
   static final String PREFIX_FORMAT =
-      "v2(?:,legacy=(?<legacyEnd>\\d{1,18}))?(?:,late=(?<lateEnd>\\d{1,18}))? ";
+      "v2(?:,legacy=(?<legacyEnd>\\d{1,18}))?(?:,late=(?<lateEnd>\\d{1,18}))?"
+          + "(?:,replay=(?<replayEnd>\\d{1,18}))? ";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RepeatedOffsets.class);
   private static final Pattern PREFIX = Pattern.compile(PREFIX_FORMAT);
@@ -33,30 +34,47 @@ final class RepeatedOffsets {
   /** By offset, the hash of each value that is a dead letter because it was late. */
   private final TreeMap<Long, Integer> lateValueHashes;
 
-  private RepeatedOffsets(long legacyEndOffset, Map<Long, Integer> lateValueHashes) {
+  /** A history that a restore has lost has committed this offset. */
+  private final long replayEndOffset;
+
+  private RepeatedOffsets(
+      long legacyEndOffset, long replayEndOffset, Map<Long, Integer> lateValueHashes) {
     this.legacyEndOffset = legacyEndOffset;
+    this.replayEndOffset = replayEndOffset;
     this.lateValueHashes = new TreeMap<>(lateValueHashes);
   }
 
   /**
    * Returns those from {@code committed} on. {@code lateValueHashes} is read only if an operator
    * has set the offset, as after a restore, and until the import has passed those records.
+   *
+   * @param storedReplayEnd that of {@link ReplayEnds}, or 0
    */
   static RepeatedOffsets findOffsets(
       OffsetAndMetadata committed,
       long lastSavedSequence,
+      long storedReplayEnd,
       Supplier<Map<Long, Integer>> lateValueHashes) {
-    if (OffsetLabel.parse(committed).topicId().isEmpty()) {
-      return new RepeatedOffsets(0, lateValueHashes.get());
+    if (OffsetLabel.isSetByOperator(committed)) {
+      return new RepeatedOffsets(0, storedReplayEnd, lateValueHashes.get());
     }
     Matcher prefix = PREFIX.matcher(committed.metadata());
     if (!prefix.lookingAt()) {
-      return new RepeatedOffsets(lastSavedSequence + 1, Map.of());
+      return new RepeatedOffsets(lastSavedSequence + 1, storedReplayEnd, Map.of());
     }
-    String legacyEnd = prefix.group("legacyEnd");
     return new RepeatedOffsets(
-        legacyEnd == null ? 0 : Long.parseLong(legacyEnd),
+        parseEnd(prefix, "legacyEnd"),
+        Math.max(storedReplayEnd, parseEnd(prefix, "replayEnd")),
         prefix.group("lateEnd") == null ? Map.of() : lateValueHashes.get());
+  }
+
+  private static long parseEnd(Matcher prefix, String groupName) {
+    String end = prefix.group(groupName);
+    return end == null ? 0 : Long.parseLong(end);
+  }
+
+  long getReplayEndOffset() {
+    return replayEndOffset;
   }
 
   static int hashValue(ConsumerRecord<byte[], byte[]> record) {
@@ -100,6 +118,7 @@ final class RepeatedOffsets {
         "v2"
             + (legacyEndOffset > labeled.offset() ? ",legacy=" + legacyEndOffset : "")
             + (lateEndOffset > labeled.offset() ? ",late=" + lateEndOffset : "")
+            + (replayEndOffset > labeled.offset() ? ",replay=" + replayEndOffset : "")
             + " "
             + labeled.metadata());
   }

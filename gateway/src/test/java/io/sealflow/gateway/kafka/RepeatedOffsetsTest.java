@@ -36,13 +36,24 @@ class RepeatedOffsetsTest {
     assertThat(commitOffset(committed, 6, 8).metadata()).startsWith("v2 ");
   }
 
+  @Test
+  void endOfAReplayOutlivesRestartsUntilItIsPassed() {
+    OffsetAndMetadata committed =
+        RepeatedOffsets.findOffsets(new OffsetAndMetadata(3), 2, 10, Map::of)
+            .attachTo(LABEL.attachTo(new OffsetAndMetadata(5)));
+
+    assertThat(findOffsets(commitOffset(committed, 4, 9), 8).getReplayEndOffset()).isEqualTo(10);
+    assertThat(OffsetLabel.parse(committed)).isEqualTo(LABEL);
+    assertThat(commitOffset(committed, 4, 10).metadata()).startsWith("v2 ");
+  }
+
   private static ConsumerRecord<byte[], byte[]> createRecord(long offset, byte[] value) {
     return new ConsumerRecord<>("cards", 0, offset, null, value);
   }
 
   private static RepeatedOffsets findOffsets(OffsetAndMetadata committed, long lastSequence) {
     return RepeatedOffsets.findOffsets(
-        committed, lastSequence, () -> Map.of(7L, Arrays.hashCode(VALUE)));
+        committed, lastSequence, 0, () -> Map.of(7L, Arrays.hashCode(VALUE)));
   }
 
   /** Returns what an import that has started at {@code start} commits at {@code offset}. */
