@@ -28,6 +28,17 @@ A replica could instead withhold its acknowledgement by its own clock, as it doe
 That check was built and withdrawn. Replicas rejected an append of a `producer` credential whose assigned time was more than 10 s from their clock. In `ForgedTimeTest` it stopped both forged times, a minute early and a day late.
 It also fenced both honest producers: one whose append was delayed by a minute, and one that had sealed a day ahead. Any tolerance that admits those admits the forgeries, since the bytes are equal; a forger that wants a late time seals first.
 
+A second attempt used the seal instead of the entry, because a writer can backdate only while it holds its seal back. The leader expired a member whose committed seal was more than `session_timeout` plus 2 s behind its clock, even if it was heard from. In the simulator, with the default timeout:
+
+| Writer | Without the rule | With it |
+|---|---|---|
+| Backdates by a minute | Saved | Fenced |
+| Backdates by 8 s | Saved | Saved |
+| Honest; the ingest nodes' fsyncs take 3 to 25 s | Saved | Saved |
+| Honest; a burst on a link of 2, 10 or 50 kB/s | Saved | Fenced at all three rates |
+
+It was withdrawn: it only bounds the forgery, and a seal waits on the link behind its events, so a congested writer is fenced. Times that the leader signs would not help either, since a forger keeps one as long as a slow link does.
+
 Only a writer that the cluster trusts closes this, such as the gateway. Refusing `producer` credentials on such sources would do that, but would stop every such Java program of 0.4.0, or move it to an `admin` credential.
 `ForgedTimeTest.knownBugForgedTimeIsSaved` is the expected failure.
 

@@ -15,7 +15,7 @@ Found by an independent, model-run test. Cases: `assigned-times-tie-behind-seal`
 | A millisecond for each event, without a limit | Above 1,000 events a second, the times leave the clock for good |
 | Refuse deployed fields in milliseconds too | Their precision cannot change, so the upgrade would hold their sources for nothing |
 
-**Limit.** A field that 0.4.0 deployed in milliseconds keeps the order only up to 1,000 events a second, in bursts of 100. A successor knows the saved times only to the granularity of the source's seal, and only the greatest of those of keys that are sealed ahead.
+**Limit.** A field that 0.4.0 deployed in milliseconds keeps the order only up to 1,000 events a second, in bursts of 100 (`TimeAssignerTest`, an expected failure). A successor knows the saved times only to the granularity of the source's seal, and only the greatest of those of keys that are sealed ahead.
 
 **Cost.** A few comparisons for each event; not measured.
 

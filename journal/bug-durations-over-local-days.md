@@ -22,6 +22,6 @@ Found by an independent, model-run test. Cases: `rolling-week-of-local-days-hold
 | Count transitions after the present time | Rejected. Nodes would analyze one stored bundle differently |
 | Leave such a pipeline on its old rules | Rejected. It would miss the other corrections, and no replacement would be valid |
 
-An exempt component that gets events from before 2026 stays as wrong around those transitions as it was. A zone that still changes its clocks is held as before.
+An exempt component that gets events from before 2026 stays as wrong around those transitions as it was (`LegacyDeploymentTest`, an expected failure). The corrected rule is a refusal, so a switch has no right result to give it. A zone that still changes its clocks is held as before.
 
 **Test.** `ClockChangeTest` takes nine constructs, four zones and five durations. Each pipeline is refused, or gives the same results across both changes of a year as six weeks earlier.

@@ -30,6 +30,7 @@ The same test found that any other reason for the switch still gave an excluded 
 Those reads cannot be reordered: the step that closes the partition for the writers has closed the readers' term too. `WindowOrderRule.releasesWholePartitions` now compares the two.
 Where reads can be reordered, a table that 0.4.0 deployed now keeps the log's order for ties, by the same exemption. The greatest row differs from its earlier answers in most windows, and the steps rarely reorder reads.
 The tests are `TableChangeTest.joinThatIsSortedByAnIdKeepsItsLastRecord` and `StepIndependenceTest.tablesOfJoinsWithinOneSourceDoNotDependOnSteps`.
+`LegacyDeploymentTest` has the expected failures of both exemptions. Ending either one at a `deploy` would bring back its regression.
 
 **Cost.** A further sort key where `order_by` does not start with the time. The table of an excluded output without a sealed time needs a sequencer.
 

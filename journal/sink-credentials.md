@@ -35,6 +35,19 @@ The manual said that the status shows the names; only alarms and `subscription_l
 | Ever | Passes | `CURSOR_EXPIRED`; both records are lost |
 
 The second turns a stop with an alarm into a loss, against promise 12. Applying it only at a full journal merely postpones that. A paused reader and a malicious one send the same messages, and on a finite disk either the writer waits or the records go.
-So no fix keeps that promise. The alarm names the subscription and the command that deletes it.
+So no fix keeps that promise:
+
+1. In run A, a reader subscribes, commits once and is down until the disk is full, at time T. Promise 12 requires that it then gets every record, so the writers must wait.
+2. In run B, the same credential sends the same messages and never returns. The writers should continue.
+
+All nodes have equal states at T. Facts that could be stored earlier were compared by reading, and none separates the runs:
+
+| Stored fact | Why not |
+|---|---|
+| The credential is of 0.5.0, and is bounded by the retention | A loses its records once its credential is renewed |
+| An administrator has permitted this subscription | B abuses the permitted one, and a new reader that follows the manual of 0.4.0 is refused |
+| A quota for each credential | Reaching it poses the same choice sooner |
+
+The alarm names the subscription and the command that deletes it.
 
 **Tests.** `SinkCredentialTest`, `UntrustedClientTest`, `NodeHttpServerTest`.

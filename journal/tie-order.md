@@ -43,7 +43,7 @@ Both versions put the withdrawal first, but the constant 0 put the deposit first
 The constant matters only if a stored or read field follows it in the order of ties. Otherwise the rows that it orders are equal for the component. The null of an added optional source field is the true value.
 `StateComparison` now refuses every other added or retyped tie field, as it refuses another order of ties. The user can add the field last, or pass `--accept`.
 
-**What remains.** The switch of a deployment of 0.3.0 or earlier to the rules `V4` adds all tie fields at once, and must not be refused. Its waiting records still get constants, and `TieOrderTest.upgradeKeepsWaitingRowsThatLackUnreadFields` covers only results that do not depend on them.
+**What remains.** The switch of a deployment of 0.3.0 or earlier to the rules `V4` adds all tie fields at once, and must not be refused. Its waiting records still get constants, and `TieOrderTest.upgradeKeepsWaitingRowsThatLackUnreadFields` covers only results that do not depend on them. `LegacyDeploymentTest` has the expected failure.
 
 `RandomChangeTest` found the expected consequence: a `float64` sum from before an upgrade differs from
 that of a new deployment. For pipelines with tie fields, its upgrade case therefore ends at `V3`.

@@ -121,7 +121,8 @@ class KafkaImportRestoreTest {
         directory, "import", "events", "events", "--max-lateness=" + maxLateness);
   }
 
-  private void importEvents(KafkaBroker broker, String group, String maxLateness, long endOffset) throws Exception {
+  private void importEvents(KafkaBroker broker, String group, String maxLateness, long endOffset)
+      throws Exception {
     try (ChildProcess importer = startImport(broker, maxLateness)) {
       waitUntil(
           "all offsets are committed",

@@ -57,7 +57,8 @@ final class ImportGroups {
   static boolean isOnlyImport(KafkaClients kafka, String groupId, String source, String topic) {
     Pattern format =
         Pattern.compile(
-            "sealflow-.+-%s-.+-%s(?::\\d+)?".formatted(Pattern.quote(source), Pattern.quote(topic)));
+            "sealflow-.+-%s-.+-%s(?::\\d+)?"
+                .formatted(Pattern.quote(source), Pattern.quote(topic)));
     try (Admin admin = kafka.createAdmin()) {
       return admin.listGroups().all().toCompletionStage().toCompletableFuture().join().stream()
           .map(GroupListing::groupId)

@@ -164,7 +164,10 @@ final class ImportStart {
     return committed == null
         ? RepeatedOffsets.NONE
         : RepeatedOffsets.findOffsets(
-            committed, lastSavedSequence, getStoredReplayEnd(partition), () -> getLateValueHashes(partition));
+            committed,
+            lastSavedSequence,
+            getStoredReplayEnd(partition),
+            () -> getLateValueHashes(partition));
   }
 
   /** After the first commit that follows the operator's, the labels hold these ends. */

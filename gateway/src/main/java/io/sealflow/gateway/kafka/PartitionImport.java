@@ -267,7 +267,9 @@ final class PartitionImport {
     // A restart does not read committed records again, so their seal must precede the commit.
     CompletableFuture<Void> flush = producer.flush();
     setSliceResult(
-        sealer == null ? flush : CompletableFuture.allOf(flush, sealer.sealSentBatches(offsets[sliceEnd - 1] + 1)));
+        sealer == null
+            ? flush
+            : CompletableFuture.allOf(flush, sealer.sealSentBatches(offsets[sliceEnd - 1] + 1)));
   }
 
   private void setSliceResult(CompletableFuture<Void> result) {

@@ -10,8 +10,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores up to which offsets the import with the consumer group {@code groupId} had committed before a
- * restore. The operator then overwrites that group's offsets, so a second group holds them.
+ * Stores up to which offsets the import with the consumer group {@code groupId} had committed
+ * before a restore. The operator then overwrites that group's offsets, so a second group holds
+ * them.
  */
 record ReplayEnds(KafkaClients kafka, String groupId) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplayEnds.class);
@@ -24,7 +25,8 @@ record ReplayEnds(KafkaClients kafka, String groupId) {
         (partition, committed) ->
             raised.put(
                 partition,
-                new OffsetAndMetadata(Math.max(committed.offset(), stored.getOrDefault(partition, 0L)))));
+                new OffsetAndMetadata(
+                    Math.max(committed.offset(), stored.getOrDefault(partition, 0L)))));
     try (var consumer = kafka.createConsumer(getStorageGroup())) {
       consumer.commitSync(raised);
     } catch (GroupAuthorizationException _) {

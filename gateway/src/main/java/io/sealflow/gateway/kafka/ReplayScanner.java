@@ -55,7 +55,8 @@ final class ReplayScanner {
       replays.forEach(
           (partition, replay) -> {
             consumer.seek(partition, replay.startOffset);
-            endOffsets.merge(partition, replay.offsets.getReplayEndOffset() + uncommittedCount, Math::min);
+            endOffsets.merge(
+                partition, replay.offsets.getReplayEndOffset() + uncommittedCount, Math::min);
           });
       LOGGER.info("Reading the event times of the lost records before the offsets {}", endOffsets);
       var ranges = new OffsetRangeReader(consumer, endOffsets);

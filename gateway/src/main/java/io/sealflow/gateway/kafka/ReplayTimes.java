@@ -7,7 +7,8 @@ import java.util.TreeMap;
 
 /**
  * The earliest event times among the remaining records of a partition that a restore has lost.
- * Lateness depends on the slices, so a seal beyond such a time could refuse a record that was saved.
+ * Lateness depends on the slices, so a seal beyond such a time could refuse a record that was
+ * saved.
  */
 final class ReplayTimes {
   /** The rows within such a block of offsets share one time, which bounds the memory. */
@@ -16,7 +17,10 @@ final class ReplayTimes {
   private final int timeField;
   private final long sealedTime;
 
-  /** By the offset of a block's last row, its earliest time. The times ascend on each side of {@link #committedOffset}. */
+  /**
+   * By the offset of a block's last row, its earliest time. The times ascend on each side of {@link
+   * #committedOffset}.
+   */
   private final TreeMap<Long, Long> minTimes = new TreeMap<>();
 
   private long committedOffset;
@@ -62,6 +66,8 @@ final class ReplayTimes {
   /** Returns a time before which a seal refuses none of the rows from {@code nextOffset} on. */
   long getMaxSealTime(long nextOffset) {
     Map.Entry<Long, Long> block = minTimes.ceilingEntry(nextOffset);
-    return block == null || (nextOffset <= committedOffset && block.getKey() >= committedOffset) ? Long.MAX_VALUE : block.getValue();
+    return block == null || (nextOffset <= committedOffset && block.getKey() >= committedOffset)
+        ? Long.MAX_VALUE
+        : block.getValue();
   }
 }
