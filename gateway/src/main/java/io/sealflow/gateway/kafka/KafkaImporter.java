@@ -28,6 +28,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a topic's records in a source exactly once. Each partition is one producer, and a record's
@@ -187,32 +188,10 @@ public final class KafkaImporter {
       starts.checkNothingLost(producers, kafka);
       ReplayScanner replays = new ReplayScanner(importOptions.format());
       producers.forEach(
-          (partition, producer) -> {
-            OffsetAndMetadata start = starts.findStart(partition, producer.getLastSavedSequence());
-            starts.checkDeletedRecordsSaved(partition, producer, start.offset());
-            reader.seek(partition, start);
-            long lastSequence = producer.getLastSavedSequence();
-            RepeatedOffsets repeated = starts.findRepeatedOffsets(partition, lastSequence);
-            PartitionSealer sealer = sealers.get(partition);
-            if (sealer != null) {
-              replays.addPartition(
+          (partition, producer) ->
+              reader.seek(
                   partition,
-                  Math.max(start.offset(), lastSequence + 1),
-                  repeated,
-                  producer.getSource(),
-                  sealer.getReplayTimes());
-            }
-            imports.put(
-                partition,
-                new PartitionImport(
-                    producer,
-                    sealer,
-                    start,
-                    repeated,
-                    importOptions.format(),
-                    deadLetterTopic,
-                    deadLetters::add));
-          });
+                  addImport(partition, producer, sealers.get(partition), starts, replays)));
       if (starts.hasCommittedOffsets()) {
         // Only now is it known that the sequence numbers of these names are offsets of this topic.
         reserveNames(identity, producers);
@@ -223,6 +202,35 @@ public final class KafkaImporter {
       client.getAdminClient().removeObsoleteProducers(first.source(), first.name()).join();
       replays.readTimes(kafka, reader.groupMetadata().groupId());
     }
+  }
+
+  /** Returns the offset at which the import of {@code partition} starts. */
+  private OffsetAndMetadata addImport(
+      TopicPartition partition,
+      Producer producer,
+      @Nullable PartitionSealer sealer,
+      ImportStart starts,
+      ReplayScanner replays) {
+    long lastSequence = producer.getLastSavedSequence();
+    OffsetAndMetadata start = starts.findStart(partition, lastSequence);
+    starts.checkDeletedRecordsSaved(partition, producer, start.offset());
+    RepeatedOffsets repeated = starts.findRepeatedOffsets(partition, lastSequence);
+    if (sealer != null) {
+      long firstNewOffset = Math.max(start.offset(), lastSequence + 1);
+      replays.addPartition(
+          partition, firstNewOffset, repeated, producer.getSource(), sealer.getReplayTimes());
+    }
+    imports.put(
+        partition,
+        new PartitionImport(
+            producer,
+            sealer,
+            start,
+            repeated,
+            importOptions.format(),
+            deadLetterTopic,
+            deadLetters::add));
+    return start;
   }
 
   /** Returns none for an import that seals nothing. */
