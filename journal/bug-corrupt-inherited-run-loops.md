@@ -11,4 +11,4 @@ Every worker deleted its replicas of all three parents before it had copied any,
 **Fix.** A run's name contains the hash of its contents, and a successor's link keeps it. A copy is discarded only if its manifest lists the run that was found corrupt, whichever phase read it.
 That also corrects the reading of one snapshot, which can touch the runs of another and blamed its own.
 
-**Test.** `CorruptInheritedRunTest`. Its merge with three damaged workers fails with the first fix.
+**Test.** `CorruptInheritedRunTest`. Its merge of sessions failed with the first fix.

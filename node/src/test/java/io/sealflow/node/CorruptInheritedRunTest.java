@@ -37,18 +37,25 @@ class CorruptInheritedRunTest {
   private static final int BATCH_ROW_COUNT = 1000;
   private static final String PIPELINE =
       """
-      pipeline: sessions
+      pipeline: inherited
       sources:
         events:
           fields: {id: int64, time: timestamp}
           seal: [time]
           session_timeout: never
       components:
-        sessions:
-          {type: aggregate, input: events, by: [id], session: {time: time, gap: 1h},
-           compute: {total: count(*)}}
-      sinks: [sessions]
+        results: %s
+      sinks: [results]
       """;
+
+  /** Its restore scans all runs. Each id has one session. */
+  private static final String SESSIONS =
+      "{type: aggregate, input: events, by: [id], session: {time: time, gap: 1h},"
+          + " compute: {total: count(*)}}";
+
+  /** Its restore reads no run. Each id has one first record. */
+  private static final String DEDUPLICATION =
+      "{type: deduplicate, input: events, by: [id], order_by: [time], release: prefix}";
 
   private final Simulation simulation = new Simulation(1);
   private final AssembledCluster cluster =
@@ -59,35 +66,26 @@ class CorruptInheritedRunTest {
           JournalSettings.SMALL,
           _ -> new PipelineCompiler());
   private final SealflowClient client = cluster.connect(simulation.addClient());
-  private long sessionCount;
+  private long resultCount;
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 1", "3, 2", "3, 6"})
-  void reshardingKeepsAllSessions(int corruptWorkerCount, int shardCount) {
-    Bundle bundle = createBundle(PARENT_COUNT);
+  @CsvSource({"true, 1", "true, 6", "false, 1", "false, 2"})
+  void reshardingKeepsAllState(boolean hasSessions, int shardCount) {
+    String pipeline = PIPELINE.formatted(hasSessions ? SESSIONS : DEDUPLICATION);
+    Bundle bundle = createBundle(pipeline, PARENT_COUNT);
     await(
         client
             .getAdminClient()
             .deploy(bundle, new PipelineCompiler().compile(bundle).getTopology()));
     Producer producer =
         await(client.openProducer(ProducerOptions.of("events", "0").withTimeout(TIMEOUT)));
-    for (int firstId = 0; firstId < KEY_COUNT; firstId += BATCH_ROW_COUNT) {
-      long[] ids = LongStream.range(firstId, firstId + BATCH_ROW_COUNT).toArray();
-      await(
-          producer.sendBatch(
-              Batch.of(
-                  ids.length,
-                  Column.of(FieldType.INT64, ids),
-                  Column.of(FieldType.TIMESTAMP, ids))));
-      await(producer.seal(firstId + BATCH_ROW_COUNT));
-      simulation.runFor(Duration.ofMillis(200));
-    }
+    sendAllIds(producer, 0);
     simulation.runFor(Duration.ofSeconds(30));
     List<SimulatedNode> workers =
         simulation.getNodes().stream()
             .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
             .toList();
-    for (int index = 0; index < corruptWorkerCount; index++) {
+    for (int index = 0; index < PARENT_COUNT; index++) {
       corruptLargestRun(workers.get(index), index);
     }
 
@@ -96,20 +94,37 @@ class CorruptInheritedRunTest {
         CheckedChange.check(
             await(replacements.getStatus()),
             bundle,
-            createBundle(shardCount),
+            createBundle(pipeline, shardCount),
             CheckedChange.Overrides.NONE);
     await(replacements.replace(checked.change(), TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(10));
+    sendAllIds(producer, KEY_COUNT);
     await(producer.seal(Duration.ofDays(1).toMillis()));
 
-    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("sessions")));
-    simulation.runUntil(() -> pollSessionCount(consumer) >= KEY_COUNT, TIMEOUT);
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("results")));
+    simulation.runUntil(() -> pollResultCount(consumer) >= KEY_COUNT, TIMEOUT);
     await(client.getAdminClient().waitUntilReplicated(TIMEOUT));
-    assertThat(pollSessionCount(consumer)).isEqualTo(KEY_COUNT);
+    assertThat(pollResultCount(consumer)).isEqualTo(KEY_COUNT);
   }
 
-  private static Bundle createBundle(int shardCount) {
+  private void sendAllIds(Producer producer, long startMillis) {
+    for (int firstId = 0; firstId < KEY_COUNT; firstId += BATCH_ROW_COUNT) {
+      long[] ids = LongStream.range(firstId, firstId + BATCH_ROW_COUNT).toArray();
+      long[] times = LongStream.of(ids).map(id -> startMillis + id).toArray();
+      await(
+          producer.sendBatch(
+              Batch.of(
+                  ids.length,
+                  Column.of(FieldType.INT64, ids),
+                  Column.of(FieldType.TIMESTAMP, times))));
+      await(producer.seal(startMillis + firstId + BATCH_ROW_COUNT));
+      simulation.runFor(Duration.ofMillis(200));
+    }
+  }
+
+  private static Bundle createBundle(String pipeline, int shardCount) {
     return Bundles.create(
-        PIPELINE, Map.of("shards", String.valueOf(shardCount), "estimate_rates", "false"));
+        pipeline, Map.of("shards", String.valueOf(shardCount), "estimate_rates", "false"));
   }
 
   private static void corruptLargestRun(SimulatedNode worker, int shard) {
@@ -121,15 +136,15 @@ class CorruptInheritedRunTest {
     worker.getDisk().corrupt(run.getKey(), run.getValue() / 3);
   }
 
-  private long pollSessionCount(SinkConsumer consumer) {
+  private long pollResultCount(SinkConsumer consumer) {
     try {
       for (SinkBatch batch; (batch = consumer.poll(Duration.ZERO)) != null; ) {
-        sessionCount += batch.getRowCount();
+        resultCount += batch.getRowCount();
       }
     } catch (InterruptedException exception) {
       throw new IllegalStateException(exception);
     }
-    return sessionCount;
+    return resultCount;
   }
 
   private <T> T await(CompletableFuture<T> future) {

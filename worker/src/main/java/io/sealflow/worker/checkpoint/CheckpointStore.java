@@ -232,6 +232,15 @@ public final class CheckpointStore {
     return StateFileReader.readFile(directory, stateFile, decoder);
   }
 
+  /** Returns the slices that verify the runs of {@code checkpoint}, which a restore only links. */
+  public SlicedIo verifyRuns(Manifest checkpoint) {
+    return SlicedIo.forEach(
+        checkpoint.files().stream()
+            .filter(file -> RunFileName.parseName(file.name()) != null)
+            .toList(),
+        file -> StateFileReader.verifyFile(directory, file));
+  }
+
   /** Makes {@code downloaded}, whose staged files are durable, the current checkpoint. */
   public void installStagedFiles(Manifest downloaded, Runnable onInstalled) {
     manifest = null;

@@ -42,6 +42,12 @@ final class StateFileReader extends InputStream {
     return verification.asDetachable().andThen(() -> decoder.start(new DataInputStream(reader)));
   }
 
+  /** Returns the slices of the first pass alone, which suits any file of a checkpoint. */
+  static SlicedIo verifyFile(Disk directory, StoredFile file) {
+    SlicedIo verification = new StateFileReader(directory, file)::verifyBlock;
+    return verification.asDetachable();
+  }
+
   private boolean verifyBlock() {
     blockChecksums.add(loadBlock());
     checksum.update(block.array(), 0, block.limit());

@@ -53,6 +53,9 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   private boolean isLoaded;
   private boolean isRequested;
 
+  /** A download verifies all files. */
+  private boolean isDownloaded;
+
   /** The number of copies that have been discarded, which identifies the present one. */
   private int copyNumber;
 
@@ -106,8 +109,11 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
     return offerWaitTickCount >= OFFER_TIMEOUT_TICKS;
   }
 
-  /** Returns the slices that verify the state file and then pass on the engine's snapshot. */
-  SlicedIo openSnapshot(Consumer<InheritedState.Snapshot> consumer) {
+  /**
+   * Returns the slices that verify the state file, and the runs if {@code verifiesRuns}, and then
+   * pass on the engine's snapshot.
+   */
+  SlicedIo openSnapshot(boolean verifiesRuns, Consumer<InheritedState.Snapshot> consumer) {
     int openedCopy = copyNumber;
     Manifest manifest = Objects.requireNonNull(store.getManifest());
     Consumer<String> onCorruption =
@@ -117,14 +123,17 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
             lastCorruptCopy.accumulateAndGet(openedCopy, Math::max);
           }
         };
-    return readSnapshot(
+    SlicedIo snapshotSlices =
+        readSnapshot(
             context,
             store,
             input -> {
               consumer.accept(
                   new InheritedState.Snapshot(input, store.getDirectory(), onCorruption, retained));
               return SlicedIo.DONE;
-            })
+            });
+    return (verifiesRuns && !isDownloaded ? store.verifyRuns(manifest) : SlicedIo.DONE)
+        .andThen(() -> snapshotSlices)
         .onCorruption(onCorruption);
   }
 
@@ -273,6 +282,7 @@ public final class FinalCheckpoint implements CheckpointEndpoint, CheckpointDown
   @Override
   public void onDownloaded(Manifest manifest) {
     isLoaded = false;
+    isDownloaded = true;
     download = null;
     store.installStagedFiles(manifest, this::onLoaded);
   }

@@ -94,10 +94,19 @@ public final class Predecessors {
     checkpoints.forEach(FinalCheckpoint::discardCorruptCopy);
   }
 
-  /** Returns the slices that open all checkpoints, and then start and run {@code restorer}. */
+  /**
+   * Returns the slices that open all checkpoints, and then start and run {@code restorer}. The runs
+   * of several predecessors are verified first. Otherwise one corrupt replica of each, on different
+   * nodes, would corrupt all replicas of this shard, and the intact copies would be retired.
+   */
   public SlicedIo readCheckpoints(SlicedIo.ItemPart<InheritedState> restorer) {
     List<InheritedState.Snapshot> snapshots = new ArrayList<>();
-    return SlicedIo.forEach(checkpoints, checkpoint -> checkpoint.openSnapshot(snapshots::add))
+    // Opened at once, because another successor may discard a copy between two slices.
+    List<SlicedIo> openings =
+        checkpoints.stream()
+            .map(checkpoint -> checkpoint.openSnapshot(checkpoints.size() > 1, snapshots::add))
+            .toList();
+    return SlicedIo.forEach(openings, opening -> opening)
         .andThen(
             () ->
                 restorer
