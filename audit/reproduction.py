@@ -1,12 +1,14 @@
 """Runs the reproduction of an open bug, from system-tests/known-bugs, on a local cluster of its own."""
 
 import fcntl
+import hashlib
 import os
 import signal
 import subprocess
 import sys
 import tempfile
 import traceback
+import uuid
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -48,6 +50,12 @@ def call_client(client: Adapter, operation: str, **fields: Any) -> Json:
     if "error" in result:
         raise RuntimeError(f"{operation} failed: {result}")
     return result
+
+
+def erase_machine_memory(directory: Path) -> None:
+    """Deletes the file that a node keeps in the tmpfs for directory, as a reboot does."""
+    digest = hashlib.md5(str(directory).encode(), usedforsecurity=False).digest()
+    Path(f"/dev/shm/sealflow-{uuid.UUID(bytes=digest, version=3)}").unlink(missing_ok=True)
 
 
 def run_reproduction(check: Callable[[Deployment], bool], layout: Layout, release_commit: str | None = None) -> None:

@@ -25,5 +25,7 @@ A cut-off leader gets no such answers, and steps down as early as before.
 **Cost.** A leader whose followers answer pings but no appends steps down after 5 s instead of 0.5 s.
 
 **Left.** An fsync of more than 5 s still counts as a fault. So does an event loop that the kernel blocks in a write for longer than the election timeout.
+No limit can tell a slow fsync from one that never returns. Without one, a leader that commits nothing keeps its office and a healthy status, which was [a bug](bug-stalled-leader-disk.md).
+`RatisRecoveryTest.knownBugSyncsOfMoreThanFiveSecondsEndTheLeadership` is the expected failure. It runs real Ratis servers, because the simulated ones have no fsync.
 
 **Test.** `RatisRecoveryTest.theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds`.

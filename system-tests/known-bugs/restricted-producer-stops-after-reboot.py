@@ -1,13 +1,10 @@
 """If one ingest node dies and the machine of a second reboots, a `producer` credential must continue to save. CONTROL=1 uses `admin`."""
 
-import hashlib
 import shutil
 import time
-import uuid
-from pathlib import Path
 
 from cluster import Layout, wait_until
-from reproduction import IS_CONTROL, call_client, deploy_pipeline, run_reproduction
+from reproduction import IS_CONTROL, call_client, deploy_pipeline, erase_machine_memory, run_reproduction
 
 PIPELINE = """pipeline: restricted
 sources:
@@ -26,13 +23,6 @@ def start_restricted_client(deployment):
     return deployment.start_adapter("ClientAdapter", str(shutil.copy(deployment.cluster_file, client_directory)))
 
 
-def erase_machine_memory(deployment):
-    """Deletes the files that the deployment's nodes keep in the tmpfs, as a reboot does."""
-    for journal_directory in deployment.directory.rglob("journal"):
-        digest = hashlib.md5(str(journal_directory.parent).encode(), usedforsecurity=False).digest()
-        Path(f"/dev/shm/sealflow-{uuid.UUID(bytes=digest, version=3)}").unlink(missing_ok=True)
-
-
 def check_acknowledgement(deployment):
     deploy_pipeline(deployment, PIPELINE)
     client = deployment.client if IS_CONTROL else start_restricted_client(deployment)
@@ -40,7 +30,8 @@ def check_acknowledgement(deployment):
     call_client(client, "send", first_sequence=0, rows=[[0]])
     killed_nodes = deployment.cluster.get_nodes("ingest")[1:]
     deployment.cluster.kill_nodes(killed_nodes)
-    erase_machine_memory(deployment)
+    for journal_directory in deployment.directory.rglob("journal"):
+        erase_machine_memory(journal_directory.parent)
     outcome = client.start_call({"operation": "send", "first_sequence": 1, "rows": [[1]]})
     time.sleep(1)
     deployment.cluster.start_nodes(killed_nodes[:1])

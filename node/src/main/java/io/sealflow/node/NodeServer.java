@@ -193,6 +193,7 @@ public final class NodeServer {
             .shareMemory(processNodeCount)
             .withBudgetBytes(settings.diskBudgetBytes())
             .fitToDisk(Files.getFileStore(directory.getPath()).getTotalSpace());
+    Path raftDirectory = directory.getPath().resolve("raft");
     NodeAssembly.Configuration configuration =
         new NodeAssembly.Configuration(
             cluster.nodes(),
@@ -200,7 +201,8 @@ public final class NodeServer {
                 new RatisConsensus(
                     context,
                     cluster.nodes(),
-                    directory.getPath().resolve("raft"),
+                    raftDirectory,
+                    new TmpfsMemory(TmpfsMemory.DEFAULT_DIRECTORY, raftDirectory),
                     ReplayedMetadata::new),
             this::compilePipeline,
             backgroundThreads,

@@ -120,7 +120,7 @@ final class TmpfsMemory implements MachineMemory {
   private void disable(Exception cause) {
     isDisabled = true;
     LOGGER.warn(
-        "Cannot use {}, so after a restart the logs of producer credentials may wait for all their replicas: {}",
+        "Cannot use {}, so after a restart the controllers, or the logs of producer credentials, may wait for a third replica: {}",
         path,
         cause.toString());
     if (channel != null) {

@@ -22,6 +22,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -92,11 +96,19 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   /** By sender, the call id of its latest append. Only the request thread uses it. */
   private final Map<ByteString, Long> lastAppendCallIds = new HashMap<>();
 
+  private final Runnable onAcknowledgement;
+  private final AtomicReference<TermIndex> lastReplicatedEntry =
+      new AtomicReference<>(TermIndex.valueOf(0, 0));
+
+  /** Only the event loop uses it. */
+  private boolean discardsReplies;
+
   private volatile boolean isSuspended;
   private volatile @Nullable RaftServer server;
   private volatile Runnable admissionCheck = () -> {};
 
-  NetworkRaftRpc(NodeContext context, ControllerLinks links) {
+  NetworkRaftRpc(NodeContext context, ControllerLinks links, Runnable onAcknowledgement) {
+    this.onAcknowledgement = onAcknowledgement;
     this.links = links;
     this.context = context;
   }
@@ -126,6 +138,31 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     return timeoutCounts.getOrDefault(peer, 0) >= MAX_TIMEOUT_COUNT;
   }
 
+  /** Drops the replies that have yet to be sent, because the session has ended. */
+  void discardReplies() {
+    discardsReplies = true;
+  }
+
+  /** Returns the greatest entry that this server has sent, or has begun to receive. */
+  TermIndex getLastReplicatedEntry() {
+    return Objects.requireNonNull(lastReplicatedEntry.get());
+  }
+
+  private void recordAppend(AppendEntriesRequestProto append) {
+    if (append.getEntriesCount() > 0) {
+      recordEntry(TermIndex.valueOf(append.getEntriesList().getLast()));
+    }
+  }
+
+  private void recordEntry(TermIndex entry) {
+    lastReplicatedEntry.accumulateAndGet(entry, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  @Nullable Duration getReplyAge(SessionId peer) {
+    Long nanos = lastReplyNanos.get(peer);
+    return nanos == null ? null : Duration.ofNanos(System.nanoTime() - nanos);
+  }
+
   boolean hasRepliedWithin(SessionId peer, Duration duration) {
     return isWithin(lastReplyNanos.get(peer), duration);
   }
@@ -142,13 +179,21 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     requestExecutor.execute(
         () -> {
           RaftReply reply = serveRequest(request);
-          context.loop().execute(() -> peer.send(reply));
+          context.loop().execute(() -> sendReply(peer, reply));
         });
+  }
+
+  private void sendReply(Peer peer, RaftReply reply) {
+    if (!discardsReplies) {
+      onAcknowledgement.run();
+      peer.send(reply);
+    }
   }
 
   void handleReply(RaftReply reply) {
     CompletableFuture<RaftReply> call = pendingCalls.get(reply.callId());
     if (call != null) {
+      onAcknowledgement.run();
       call.complete(reply);
     }
   }
@@ -163,7 +208,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
             case APPEND_ENTRIES ->
                 serveAppend(target, request.callId(), AppendEntriesRequestProto.parseFrom(body));
             case INSTALL_SNAPSHOT ->
-                target.installSnapshot(InstallSnapshotRequestProto.parseFrom(body));
+                serveSnapshot(target, InstallSnapshotRequestProto.parseFrom(body));
             case START_ELECTION ->
                 target.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
           };
@@ -183,7 +228,14 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
     if (lastAppendCallIds.merge(senderId, callId, Math::max) > callId) {
       throw new IOException("append " + callId + " arrived after a later one");
     }
+    recordAppend(append);
     return measureSync(append.getEntriesCount() > 0, () -> target.appendEntries(append));
+  }
+
+  private InstallSnapshotReplyProto serveSnapshot(
+      RaftServer target, InstallSnapshotRequestProto request) throws IOException {
+    recordEntry(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+    return target.installSnapshot(request);
   }
 
   private RequestVoteReplyProto serveVote(RaftServer target, RequestVoteRequestProto request)
@@ -274,6 +326,7 @@ public final class NetworkRaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    recordAppend(request);
     return AppendEntriesReplyProto.parseFrom(
         sendRequest(Method.APPEND_ENTRIES, request.getServerRequest(), request));
   }

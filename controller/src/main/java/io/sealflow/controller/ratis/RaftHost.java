@@ -8,8 +8,13 @@ import java.util.function.Consumer;
 
 /** A controller's stored logs and its one Raft server. Callbacks run on the event loop. */
 interface RaftHost extends AutoCloseable {
-  /** The most advanced stored log; {@code controllers} includes its uncommitted changes. */
-  record StoredLog(DiskSummary summary, ControllerSet controllers) {}
+  /**
+   * The most advanced stored log.
+   *
+   * @param controllers includes its uncommitted changes
+   * @param session the session that wrote it, or 0
+   */
+  record StoredLog(DiskSummary summary, ControllerSet controllers, long session) {}
 
   /** Called once. {@code onRoleChange} runs when the leader or the committed voters change. */
   void start(Consensus.Listener listener, ControllerLinks links, Runnable onRoleChange);
@@ -20,8 +25,10 @@ interface RaftHost extends AutoCloseable {
   /**
    * Starts the founder of {@code generation} as its only voter, with the contents of the stored
    * log. Any other session starts with an empty log.
+   *
+   * @param onAcknowledgement runs before the server sends a reply or processes one; never after {@link #stopServer}
    */
-  void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted);
+  void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement);
 
   void stopServer(Runnable onStopped);
 

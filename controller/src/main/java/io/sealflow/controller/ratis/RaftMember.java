@@ -26,6 +26,14 @@ interface RaftMember {
   /** Returns the last configuration that is known to be committed. */
   Voters getCommittedVoters();
 
+  /**
+   * Returns a position that no entry exceeds which this server has acknowledged or sent to a peer.
+   */
+  RatisMessages.Position getReplicatedPosition();
+
+  /** Returns the time since the last reply of {@code peer}, or null. */
+  @Nullable Duration getReplyAge(SessionId peer);
+
   boolean hasRepliedWithin(SessionId peer, Duration duration);
 
   /** As {@link #hasRepliedWithin}, but also counts a peer whose reply may await an fsync. */

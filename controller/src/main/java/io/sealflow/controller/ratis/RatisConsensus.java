@@ -8,6 +8,7 @@ import io.sealflow.controller.ratis.RatisMessages.RaftReply;
 import io.sealflow.controller.ratis.RatisMessages.RaftRequest;
 import io.sealflow.controller.ratis.RatisMessages.SessionState;
 import io.sealflow.controller.ratis.RatisMessages.SessionStateReply;
+import io.sealflow.protocol.env.MachineMemory;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.env.Peer;
@@ -40,6 +41,9 @@ import org.slf4j.LoggerFactory;
  * <p>The leader of three voters removes one that is gone. Every commit then needs both others, so
  * if one of them restarts, the other holds all commands, and the two found a group by themselves.
  *
+ * <p>Two of three voters also found a group while the third is silent, if their {@link
+ * SessionMemory} shows that neither has an old disk.
+ *
  * <p>A member deletes its earlier logs, so it joins only a group whose history contains its disk.
  *
  * <p>A running session ends, and the next one waits, when too few voters are left for an election.
@@ -61,6 +65,7 @@ public final class RatisConsensus implements Consensus {
   private final RaftHost host;
   private final ControllerLinks links;
   private final RestartPoll poll;
+  private final SessionMemory memory;
   private @Nullable Listener listener;
   private SessionId id;
   private Phase phase;
@@ -80,11 +85,13 @@ public final class RatisConsensus implements Consensus {
       NodeContext context,
       List<NodeSpec> declaredNodes,
       Path directory,
+      MachineMemory machineMemory,
       Supplier<ReplayedState> stateFactory) {
-    this(context, declaredNodes, new RatisHost(context, directory, stateFactory));
+    this(context, declaredNodes, new RatisHost(context, directory, stateFactory), machineMemory);
   }
 
-  RatisConsensus(NodeContext context, List<NodeSpec> declaredNodes, RaftHost host) {
+  RatisConsensus(NodeContext context, List<NodeSpec> declaredNodes, RaftHost host, MachineMemory machineMemory) {
+    memory = new SessionMemory(machineMemory);
     this.context = context;
     this.host = host;
     declaredControllers = ControllerSet.ofDeclaredNodes(declaredNodes);
@@ -233,7 +240,8 @@ public final class RatisConsensus implements Consensus {
         running != null && running.isLeader() ? running.generation() : null,
         running == null
             ? List.of()
-            : running.getAwaitedSessions().stream().map(SessionId::session).toList());
+            : running.getAwaitedSessions().stream().map(SessionId::session).toList(),
+        waiting != null ? memory.findIntactSession(waiting.log()) : memory.getSession());
   }
 
   private void checkSession() {
@@ -416,6 +424,7 @@ public final class RatisConsensus implements Consensus {
         generation.isFoundedBy(id) ? "Founding" : "Joining",
         generation.number());
     enterPhase(new Phase.Starting());
+    memory.clearVotes();
     Integer partnerId = waiting.partnerId();
     host.startServer(
         id,
@@ -423,7 +432,15 @@ public final class RatisConsensus implements Consensus {
         server -> {
           enterPhase(new RunningSession(id, generation, server, foundingPeers, partnerId));
           poll.reset();
-        });
+        },
+        this::recordVotes);
+  }
+
+  private void recordVotes() {
+    if (!(phase instanceof RunningSession session)) {
+      throw new IllegalStateException("a controller acknowledges in the phase " + phase);
+    }
+    memory.recordVotes(session);
   }
 
   private void restartSession(RunningSession session, String reason) {

@@ -33,6 +33,7 @@ final class RatisHost implements RaftHost {
   private @Nullable Wiring wiring;
   private SessionDirectories.@Nullable Contents contents;
   private @Nullable Path runningDirectory;
+  private @Nullable NetworkRaftRpc runningRpc;
   // Only the executor uses it.
   private @Nullable RatisServer startedServer;
   private volatile Runnable logSyncListener = () -> {};
@@ -62,11 +63,11 @@ final class RatisHost implements RaftHost {
   @Override
   public StoredLog getStoredLog() {
     SessionDirectories.Contents stored = Objects.requireNonNull(contents);
-    return new StoredLog(stored.summary(), stored.replay().getControllerSet());
+    return new StoredLog(stored.summary(), stored.replay().getControllerSet(), stored.session());
   }
 
   @Override
-  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted) {
+  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement) {
     History foundingHistory =
         generation.isFoundedBy(id)
             ? Objects.requireNonNull(contents).replay().createFoundingHistory()
@@ -78,10 +79,12 @@ final class RatisHost implements RaftHost {
     RatisStateMachine stateMachine =
         new RatisStateMachine(
             directories.getRoot(), wired.delivery(), new ServerObserver(), foundingHistory);
+    NetworkRaftRpc rpc = new NetworkRaftRpc(context, wired.links(), onAcknowledgement);
+    runningRpc = rpc;
     runBlocking(
         () -> {
           RatisServer started =
-              new RatisServer(context, wired.links(), id, generation, directory, stateMachine);
+              new RatisServer(rpc, wired.links(), id, generation, directory, stateMachine);
           startedServer = started;
           context.loop().execute(() -> onStarted.accept(started));
         });
@@ -89,6 +92,7 @@ final class RatisHost implements RaftHost {
 
   @Override
   public void stopServer(Runnable onStopped) {
+    Objects.requireNonNull(runningRpc).discardReplies();
     runBlocking(
         () -> {
           closeServer();

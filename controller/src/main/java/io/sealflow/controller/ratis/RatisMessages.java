@@ -6,6 +6,7 @@ import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,26 @@ public final class RatisMessages implements MessageCatalog {
       Position position, long highestGeneration, boolean damaged, HistorySummary history) {}
 
   /**
+   * A controller's latest session that has started a server, if its latest configuration has three
+   * voters and its log lacks nothing that it has acknowledged.
+   *
+   * @param peerSessions the other two voters
+   * @param hasRestarted whether an earlier process ran the session
+   */
+  public record IntactSession(long session, List<Long> peerSessions, boolean hasRestarted) {
+    /**
+     * Returns whether the two sessions may found a group once both have ended. Every commit has
+     * needed one of them. If both processes have restarted, all controllers must compare their
+     * disks, which may be of different restores.
+     */
+    boolean canPairWith(IntactSession other) {
+      return peerSessions.contains(other.session)
+          && other.peerSessions.contains(session)
+          && !(hasRestarted && other.hasRestarted);
+    }
+  }
+
+  /**
    * The state of a controller's session, which is one Ratis peer id.
    *
    * @param disk set only while the session waits; a session never waits a second time
@@ -107,5 +128,6 @@ public final class RatisMessages implements MessageCatalog {
       @Nullable Integer partnerId,
       boolean voter,
       @Nullable Generation ledGeneration,
-      List<Long> awaitedSessions) {}
+      List<Long> awaitedSessions,
+      @SinceRevision(value = 5, isOptional = true) @Nullable IntactSession intactSession) {}
 }

@@ -3,7 +3,6 @@ package io.sealflow.controller.ratis;
 import io.sealflow.controller.ratis.RatisMessages.Generation;
 import io.sealflow.controller.ratis.RatisMessages.RaftReply;
 import io.sealflow.controller.ratis.RatisMessages.RaftRequest;
-import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -45,6 +45,7 @@ final class RatisServer implements RaftMember, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftGroupId groupId;
+  private final long generationNumber;
   private final ClientId clientId = ClientId.randomId();
   private long callCount;
   private long lastFlushIndex;
@@ -52,7 +53,7 @@ final class RatisServer implements RaftMember, AutoCloseable {
 
   /** Starts on an empty directory: a founder as the only member, any other with no peers. */
   RatisServer(
-      NodeContext context,
+      NetworkRaftRpc rpc,
       ControllerLinks links,
       SessionId id,
       Generation generation,
@@ -61,7 +62,8 @@ final class RatisServer implements RaftMember, AutoCloseable {
       throws IOException {
     this.links = links;
     this.stateMachine = stateMachine;
-    rpc = new NetworkRaftRpc(context, links);
+    this.rpc = rpc;
+    generationNumber = generation.number();
     groupId = RaftGroupId.valueOf(new UUID(generation.number(), generation.founderSession()));
     boolean isFounder = generation.isFoundedBy(id);
     server =
@@ -110,6 +112,17 @@ final class RatisServer implements RaftMember, AutoCloseable {
   @Override
   public Voters getCommittedVoters() {
     return stateMachine.getCommittedVoters();
+  }
+
+  @Override
+  public RatisMessages.Position getReplicatedPosition() {
+    TermIndex entry = rpc.getLastReplicatedEntry();
+    return new RatisMessages.Position(generationNumber, entry.getTerm(), entry.getIndex());
+  }
+
+  @Override
+  public @Nullable Duration getReplyAge(SessionId peer) {
+    return rpc.getReplyAge(peer);
   }
 
   @Override

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the controllers' states in rounds, and draws the conclusions that need all participants.
- * Those are the last group's only two voters if one of them has kept running, and otherwise all
- * members that the most advanced log names.
+ * Those are the last group's only two voters if one of them has kept running, or two intact ones
+ * of its three voters while the third is silent, and otherwise all members that the most advanced
+ * log names.
  *
  * <p>If that log lacked a committed command, the voters of the first such command would be among
  * its members, and one of them would have a more advanced log. Declared controllers that the log
@@ -41,6 +42,10 @@ final class RestartPoll {
   private final NodeContext context;
   private final List<Integer> declaredIds;
   private final Set<Integer> queriedIds = new TreeSet<>();
+
+  /** The controllers that have not answered since a whole round passed without them. */
+  private final Set<Integer> silentIds = new TreeSet<>();
+
   private final ControllerLinks links;
   private final Listener listener;
   private ControllerSet controllers = ControllerSet.UNKNOWN;
@@ -62,6 +67,7 @@ final class RestartPoll {
 
   /** Forgets all answers. */
   void reset() {
+    silentIds.clear();
     startRound();
     previousStates = Map.of();
     leaderlessSinceNanos = roundStartNanos;
@@ -91,7 +97,9 @@ final class RestartPoll {
   void pollControllers(SessionState localState) {
     if (context.loop().getMonotonicNanos() - roundStartNanos
         > links.scaleTimeout(ROUND_TIMEOUT).toNanos()) {
+      List<Integer> missingIds = queriedIds.stream().filter(id -> !states.containsKey(id)).toList();
       reset();
+      silentIds.addAll(missingIds);
     }
     queriedIds.addAll(localState.controllers().getMemberIds());
     for (int nodeId : queriedIds) {
@@ -108,6 +116,7 @@ final class RestartPoll {
   }
 
   void handleReply(int nodeId, SessionStateReply reply) {
+    silentIds.remove(nodeId);
     if (!isCurrent(reply)) {
       return;
     }
@@ -171,6 +180,26 @@ final class RestartPoll {
       Integer partnerId = entry.getValue().partnerId();
       if (partnerId != null) {
         return List.of(entry.getKey(), partnerId);
+      }
+    }
+    return findIntactPairIds();
+  }
+
+  /** Two running sessions can elect a leader, so one of the pair must be waiting. */
+  private @Nullable List<Integer> findIntactPairIds() {
+    SessionState local = states.get(context.node().id());
+    if (local == null || local.intactSession() == null) {
+      return null;
+    }
+    for (Map.Entry<Integer, SessionState> entry : states.entrySet()) {
+      SessionState other = entry.getValue();
+      List<Integer> pairIds = List.of(context.node().id(), entry.getKey());
+      if (other.intactSession() != null
+          && local.intactSession().canPairWith(other.intactSession())
+          && (local.disk() != null || other.disk() != null)
+          && getExpectedIds(controllers).stream()
+              .allMatch(id -> pairIds.contains(id) || silentIds.contains(id))) {
+        return pairIds;
       }
     }
     return null;

@@ -30,7 +30,7 @@ final class SessionDirectories {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionDirectories.class);
 
   /** The most advanced log of all sessions, as the start of a new generation. */
-  record Contents(DiskSummary summary, LogReplay replay) {}
+  record Contents(DiskSummary summary, LogReplay replay, long session) {}
 
   private final Path root;
   private final Supplier<Consensus.ReplayedState> stateFactory;
@@ -60,14 +60,19 @@ final class SessionDirectories {
   Contents readContents() throws IOException {
     DurableFiles.createDirectories(root);
     LogReplay best = createEmptyReplay();
+    long bestSession = 0;
     long highestGeneration = 0;
     boolean isDamaged = false;
     for (Path directory : listDirectories()) {
-      long generation = Long.parseLong(directory.getFileName().toString().split("-", 2)[0]);
+      String[] nameParts = directory.getFileName().toString().split("-", 2);
+      long generation = Long.parseLong(nameParts[0]);
       highestGeneration = Math.max(highestGeneration, generation);
       try {
         LogReplay replay = readSession(directory, generation);
-        best = replay.getPosition().compareTo(best.getPosition()) > 0 ? replay : best;
+        if (replay.getPosition().compareTo(best.getPosition()) > 0) {
+          best = replay;
+          bestSession = Long.parseUnsignedLong(nameParts[1], 16);
+        }
       } catch (IOException failure) {
         LOGGER.warn(
             "Ignoring the damaged controller data in {}: {}", directory, failure.toString());
@@ -76,7 +81,8 @@ final class SessionDirectories {
     }
     return new Contents(
         new DiskSummary(best.getPosition(), highestGeneration, isDamaged, best.getHistorySummary()),
-        best);
+        best,
+        bestSession);
   }
 
   private LogReplay createEmptyReplay() {

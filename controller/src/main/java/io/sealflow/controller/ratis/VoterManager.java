@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -30,6 +31,9 @@ final class VoterManager {
   private final Map<Integer, SessionId> joiningSessions = new TreeMap<>();
   private EventLoop.@Nullable Timer admissionTimer;
   private boolean isChanging;
+
+  /** When this leader found a voter gone, or null if none is. */
+  private @Nullable Long goneSinceNanos;
 
   VoterManager(EventLoop loop, ControllerLinks links, RunningSession session) {
     this.loop = loop;
@@ -76,8 +80,36 @@ final class VoterManager {
     }
     if (!tryRemoval(voter -> !controllers.mayVote(voter.nodeId()))
         && controllers.members().size() <= MAX_SHRINKING_MEMBER_COUNT) {
-      tryRemoval(voter -> links.isGone(voter.nodeId()) || session.server().isUnresponsive(voter));
+      removeGoneVoter();
     }
+  }
+
+  /**
+   * Waits until a majority has replied since the voter was found gone. If another has just fallen
+   * silent, the change could not commit, and would keep the two others from founding a group.
+   */
+  private void removeGoneVoter() {
+    List<SessionId> voters = session.server().getLatestVoters().current();
+    if (voters.stream().noneMatch(this::isGone)) {
+      goneSinceNanos = null;
+      return;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    goneSinceNanos = Objects.requireNonNullElse(goneSinceNanos, nowNanos);
+    Duration goneDuration = Duration.ofNanos(nowNanos - goneSinceNanos);
+    long replyCount =
+        voters.stream()
+            .filter(voter -> !voter.equals(session.id()))
+            .map(session.server()::getReplyAge)
+            .filter(age -> age != null && age.compareTo(goneDuration) < 0)
+            .count();
+    if (replyCount + 1 > voters.size() / 2 && tryRemoval(this::isGone)) {
+      goneSinceNanos = null;
+    }
+  }
+
+  private boolean isGone(SessionId voter) {
+    return links.isGone(voter.nodeId()) || session.server().isUnresponsive(voter);
   }
 
   /** Returns false unless two other voters answer. Has no effect while a change is under way. */

@@ -31,7 +31,8 @@ class FounderElectionTest {
             null,
             false,
             null,
-            List.of());
+            List.of(),
+            null);
     FounderElection election = new FounderElection(new TreeMap<>(Map.of(0, state, 1, state)));
 
     assertThat(election.findRefusal(Simulation.createNodeSpec(2, NodeRole.CONTROLLER))).isNull();

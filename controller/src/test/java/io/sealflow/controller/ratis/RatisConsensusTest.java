@@ -121,6 +121,41 @@ class RatisConsensusTest extends RatisGroupFixture {
     commitValues(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRestartBesideASilentControllerKeepsALeader(int silentOffset) {
+    int silentId = (findLeader() + silentOffset) % 3;
+    int restartedId = (silentId + 1) % 3;
+    group.get(silentId).setIsolated(true);
+    stopNode(restartedId);
+    waitUntil(() -> group.values().stream().noneMatch(ThreadedController::isLeader));
+    startNode(restartedId);
+
+    commitValues(5);
+    group.get(silentId).setIsolated(false);
+    verifyAllNodes();
+  }
+
+  /** The copy is of the same session, and lacks only the values that node 0 lacks too. */
+  @Test
+  void anOldDiskBesideASilentControllerFoundsNoGroup() throws Exception {
+    Path copy = directory.resolve("copy");
+    copyTree(getDirectory(1), copy);
+    group.get(0).setIsolated(true);
+    waitUntil(() -> !group.get(0).isLeader());
+    commitValues(5);
+    group.get(2).setIsolated(true);
+    stopNode(1);
+    FileUtils.deleteFully(getDirectory(1));
+    copyTree(copy, getDirectory(1));
+    startNode(1);
+    group.get(0).setIsolated(false);
+    Thread.sleep(6000);
+    assertThat(group.values()).noneMatch(ThreadedController::isLeader);
+    group.get(2).setIsolated(false);
+    verifyAllNodes();
+  }
+
   /** Node 0 cannot know whether the other two have already committed more. */
   @Test
   void aSurvivorWaitsIfTheAbsentControllerWasStillAVoter() throws Exception {

@@ -2,6 +2,7 @@ package io.sealflow.controller.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.env.MachineMemory;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +40,7 @@ abstract class RatisGroupFixture {
   List<Integer> nodeIds =
       IntStream.range(0, Integer.getInteger("sealflow.controllerCount", 3)).boxed().toList();
   final Map<Integer, DiskIdentity> identities = new HashMap<>();
+  final Map<Integer, MachineMemory> memories = new HashMap<>();
   long nextValue;
 
   @BeforeEach
@@ -62,6 +65,7 @@ abstract class RatisGroupFixture {
         nodeIds,
         getDirectory(nodeId),
         identities.getOrDefault(nodeId, DiskIdentity.EMPTY),
+        memories.computeIfAbsent(nodeId, _ -> new HeapMemory()),
         group,
         failures);
   }
@@ -137,6 +141,20 @@ abstract class RatisGroupFixture {
   List<Path> listFiles(int nodeId, String pattern) throws IOException {
     try (Stream<Path> paths = Files.walk(getDirectory(nodeId))) {
       return paths.filter(path -> path.getFileName().toString().matches(pattern)).sorted().toList();
+    }
+  }
+
+  private static final class HeapMemory implements MachineMemory {
+    private final Map<Integer, long[]> slots = new ConcurrentSkipListMap<>();
+
+    @Override
+    public List<long[]> readSlots() {
+      return List.copyOf(slots.values());
+    }
+
+    @Override
+    public void writeSlot(int index, long[] values) {
+      slots.put(index, values.clone());
     }
   }
 

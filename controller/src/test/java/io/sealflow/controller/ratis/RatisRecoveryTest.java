@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -197,6 +198,22 @@ class RatisRecoveryTest extends RatisGroupFixture {
     for (int round = 0; round < 2; round++) {
       assertThat(leader.proposeValue(nextValue++).join()).isTrue();
     }
+  }
+
+  /** An expected failure; see journal/bug-slow-controller-disks.md. */
+  @Test
+  void knownBugSyncsOfMoreThanFiveSecondsEndTheLeadership() {
+    ThreadedController leader = group.get(findLeader());
+    CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+    group.values().forEach(node -> node.stallDiskUntil(recovery));
+
+    // Without the bug, the leader would commit the value once the syncs have returned.
+    CompletableFuture<Boolean> proposal = leader.proposeValue(nextValue++);
+    recovery.completeOnTimeout(true, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+
+    assertThat(proposal.join()).as("true once the bug is fixed").isFalse();
+    recovery.complete(true);
+    verifyAllNodes();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.metadata.ControllerSet;
 import io.sealflow.protocol.metadata.DiskIdentity;
 import io.sealflow.protocol.metadata.NodeRecord;
+import io.sealflow.protocol.wire.SoftwareRelease;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.nio.ByteBuffer;
@@ -139,12 +140,13 @@ final class SimulatedControllers {
 
     Member(NodeContext context, List<NodeSpec> file) {
       this.file = file;
+      context.network().raiseFeatureLevel(SoftwareRelease.CURRENT.maxLevel());
       nodeId = context.node().id();
       List<Log> disk = replacementDisks.remove(nodeId);
       host =
           new SimulatedRaftHost(
               context.loop(), disk == null ? copyDisk(nodeId) : disk, this::findReachableServer);
-      consensus = new RatisConsensus(context, file, host);
+      consensus = new RatisConsensus(context, file, host, context.disk().openMachineMemory());
       consensus.start(this);
       context.loop().scheduleRepeating(PROPOSAL_PERIOD, this::proposeCommands);
     }

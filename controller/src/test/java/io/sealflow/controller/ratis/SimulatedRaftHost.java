@@ -69,19 +69,20 @@ final class SimulatedRaftHost implements RaftHost {
     long highestGeneration = earlierLogs.stream().mapToLong(Log::generation).max().orElse(0);
     return new StoredLog(
         new DiskSummary(best.getPosition(), highestGeneration, false, state.getHistorySummary()),
-        state.getControllerSet());
+        state.getControllerSet(),
+        best.session());
   }
 
   @Override
-  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted) {
+  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement) {
     Log origin = generation.isFoundedBy(id) ? getBestLog() : Log.EMPTY;
     List<byte[]> commands = origin.getCommands(origin.entries().size());
-    Log log = new Log(generation.number(), origin.getPosition(), commands, List.of());
+    Log log = new Log(id.session(), generation.number(), origin.getPosition(), commands, List.of());
     runLater(
         () -> {
           server =
               new SimulatedRaftServer(
-                  loop, id, generation, log, reachablePeers, this::deliverCommands);
+                  loop, id, generation, log, reachablePeers, this::deliverCommands, onAcknowledgement);
           onStarted.accept(server);
         });
   }
@@ -94,6 +95,7 @@ final class SimulatedRaftHost implements RaftHost {
 
   @Override
   public void stopServer(Runnable onStopped) {
+    server.isStopping = true;
     runLater(
         () -> {
           earlierLogs.add(server.log);

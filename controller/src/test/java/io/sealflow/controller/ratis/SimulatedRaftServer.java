@@ -33,14 +33,18 @@ final class SimulatedRaftServer implements RaftMember {
   record Entry(long term, byte[] command, Voters voters) {}
 
   /** The durable part of a session. */
-  record Log(long generation, Position origin, List<byte[]> originCommands, List<Entry> entries) {
-    static final Log EMPTY = new Log(0, Position.EMPTY, List.of(), List.of());
+  record Log(long session, long generation, Position origin, List<byte[]> originCommands, List<Entry> entries) {
+    static final Log EMPTY = new Log(0, 0, Position.EMPTY, List.of(), List.of());
 
     List<byte[]> getCommands(int entryCount) {
       return Stream.concat(
               originCommands.stream(),
               entries.stream().limit(entryCount).map(Entry::command).filter(Objects::nonNull))
           .toList();
+    }
+
+    Log copyFor(SessionId owner) {
+      return new Log(owner.session(), generation, origin, originCommands, entries);
     }
 
     Position getEnd() {
@@ -64,6 +68,8 @@ final class SimulatedRaftServer implements RaftMember {
   final SessionId id;
   final Generation generation;
   Log log;
+  boolean isStopping;
+  private final Runnable onAcknowledgement;
   private final EventLoop loop;
   private final Function<SessionId, SimulatedRaftServer> reachablePeers;
   private final Consumer<List<byte[]>> delivery;
@@ -85,7 +91,9 @@ final class SimulatedRaftServer implements RaftMember {
       Generation generation,
       Log log,
       Function<SessionId, SimulatedRaftServer> reachablePeers,
-      Consumer<List<byte[]>> delivery) {
+      Consumer<List<byte[]>> delivery,
+      Runnable onAcknowledgement) {
+    this.onAcknowledgement = onAcknowledgement;
     this.loop = loop;
     this.id = id;
     this.generation = generation;
@@ -177,10 +185,15 @@ final class SimulatedRaftServer implements RaftMember {
       if (peer != this) {
         peer.enterTerm(term);
         peer.leader = id;
-        peer.log = log;
+        peer.log = log.copyFor(peer.id);
         peer.commitCount = Math.max(peer.commitCount, commitCount);
         peer.contactNanos = peer.loop.getMonotonicNanos();
       }
+      if (isStopping || peer.isStopping) {
+        continue;
+      }
+      peer.onAcknowledgement.run();
+      onAcknowledgement.run();
       matchCounts.put(peerId, log.entries().size());
       replyNanos.put(peerId, loop.getMonotonicNanos());
     }
@@ -220,7 +233,7 @@ final class SimulatedRaftServer implements RaftMember {
   private void appendEntry(byte[] command, Voters voters) {
     List<Entry> entries = new ArrayList<>(log.entries());
     entries.add(new Entry(term, command, voters));
-    log = new Log(generation.number(), log.origin(), log.originCommands(), entries);
+    log = new Log(id.session(), generation.number(), log.origin(), log.originCommands(), entries);
   }
 
   @Override
@@ -253,6 +266,18 @@ final class SimulatedRaftServer implements RaftMember {
   @Override
   public Voters getCommittedVoters() {
     return log.getVoters(commitCount);
+  }
+
+  @Override
+  public Position getReplicatedPosition() {
+    return log.getEnd();
+  }
+
+  @Override
+  public Duration getReplyAge(SessionId peer) {
+    return replyNanos.containsKey(peer)
+        ? Duration.ofNanos(loop.getMonotonicNanos() - replyNanos.get(peer))
+        : null;
   }
 
   /** A reply of this server never awaits an fsync. */
@@ -300,7 +325,7 @@ final class SimulatedRaftServer implements RaftMember {
   public CompletableFuture<Boolean> transferLeadership(SessionId successor) {
     SimulatedRaftServer peer = findPeer(successor);
     if (peer != null && peer.term == term) {
-      peer.log = log;
+      peer.log = log.copyFor(peer.id);
       peer.runElection(true);
     }
     return CompletableFuture.completedFuture(!isElected());

@@ -1,6 +1,7 @@
 package io.sealflow.controller.ratis;
 
 import io.sealflow.controller.consensus.Consensus;
+import io.sealflow.protocol.env.MachineMemory;
 import io.sealflow.protocol.env.Network;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
@@ -47,6 +48,7 @@ final class ThreadedController extends ValueState
       List<Integer> nodeIds,
       Path directory,
       DiskIdentity identity,
+      MachineMemory memory,
       Map<Integer, ThreadedController> group,
       List<Throwable> failures) {
     this.nodeId = nodeId;
@@ -64,7 +66,8 @@ final class ThreadedController extends ValueState
               nodeIds.stream()
                   .map(id -> Simulation.createNodeSpec(id, NodeRole.CONTROLLER))
                   .toList(),
-              host);
+              host,
+              memory);
     } catch (RuntimeException failure) {
       loop.close();
       throw failure;

@@ -1,10 +1,10 @@
-"""Two running controllers must elect a leader. CONTROL=1 restarts one 15 s after the third fell silent, not at once."""
+"""Two controllers must elect a leader if one reboots as the third falls silent. CONTROL=1 restarts only its process."""
 
 import signal
 import time
 
 from cluster import MINIMAL_NODE_COUNTS, Layout, wait_until
-from reproduction import IS_CONTROL, run_reproduction
+from reproduction import IS_CONTROL, erase_machine_memory, run_reproduction
 
 
 def find_leader(cluster, controllers):
@@ -22,8 +22,10 @@ def check_leader(deployment):
     silent_node = find_leader(cluster, cluster.get_nodes("controller"))
     running_nodes = [node for node in cluster.get_nodes("controller") if node is not silent_node]
     cluster.signal_nodes([silent_node], signal.SIGSTOP)
-    time.sleep(15 if IS_CONTROL else 0)
-    cluster.restart_nodes(running_nodes[:1])
+    cluster.kill_nodes(running_nodes[:1])
+    if not IS_CONTROL:
+        erase_machine_memory(cluster.get_data_directory(running_nodes[0]) / "raft")
+    cluster.start_nodes(running_nodes[:1])
     time.sleep(5)
     return wait_until(lambda: find_leader(cluster, running_nodes) is not None, 15)
 
