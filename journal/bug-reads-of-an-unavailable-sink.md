@@ -29,3 +29,13 @@ A full response ends the outage only if every shard has reported its end. While 
 **Cost.** More reads of the live shards get 503. Other reads can still wait about 10 s while the outage is detected, and behind the one admitted read if the heap has room for only one.
 
 **Test.** `GatewayShardOutageTest`.
+
+## The sink `errors` beside a stopped shard
+
+**Open.** An independent, model-run test saw reads of `errors` take 10 s or get 503 while a shard was stopped at a poison record.
+
+**Cause.** Every shard has a log of `errors`. A replica that has stopped in a replay reports no end to consumers, because it may not have reached entries that were delivered before. So no reader catches up.
+
+**Rejected, by reasoning.** With the stopped replicas' ends, which tables use, `hasCaughtUp` could miss delivered records. A shorter timeout in the gateway would cut off the reads of slow sinks.
+
+**Test.** `PoisonChangeTest.knownBugReaderOfErrorsDoesNotCatchUpBesideAStoppedShard` is expected to fail.

@@ -8,9 +8,12 @@
 | A combined row counted as one record | It counts as many as its partial count says |
 | The operator sampled rows after lanes had grouped them by key | The engine samples rows when they arrive |
 
-**Remains.** Combined rows have a count only if the component computes `count` or `avg`. Otherwise it shows no hot key while its rows arrive combined, in which case a hot key adds little to the shard's load.
-A count in every combined row would change the feed's format, and cost all aggregates a column.
+**Aggregates without a count.** Combined rows at first had a count only if the component computed `count` or `avg`, and any other showed no hot key while its rows arrived combined.
+Under the rules V5, its combined rows get a count as their last column, which the merge ignores. No state or result changes, and no earlier release reads such a feed.
+Sending sample batches uncombined was rejected: logs that never combine would outweigh those with the hot key.
 
-**Cost.** About nine formatted keys a second for each component and shard, and one addition for each combined row; not measured.
+**Remains.** A deployment under earlier rules shows none until it is replaced.
+
+**Cost.** About nine formatted keys a second for each component and shard, and one addition for each combined row. An aggregate without a count pays for one where its rows are combined. Neither was measured.
 
 **Tests.** `HotKeyTest`, `KeySamplerTest`.

@@ -217,7 +217,7 @@ public final class ControllerRole implements AutoCloseable {
     Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);
     new BarrierCoordinator(
         leader, progress, membership.getLogCloser(), activator, shardReports, hold);
-    new ReshardingCoordinator(leader, membership.getLogCloser(), placer, hold);
+    new ReshardingCoordinator(leader, membership.getLogCloser(), placer, shardReports, hold);
     new FeatureLevelService(leader)
         .runAtHighestLevel(
             () -> RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership));

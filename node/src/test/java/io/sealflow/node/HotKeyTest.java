@@ -43,7 +43,7 @@ class HotKeyTest extends PoisonFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"count(*)", "avg(id)", "count(distinct time)"})
+  @ValueSource(strings = {"count(*)", "avg(id)", "count(distinct time)", "sum(id)", "max(time)"})
   void sharesFollowTheLatestEvents(String expression) {
     aggregate = expression;
     startProducer(Placement.NONE, 1);

@@ -2,9 +2,13 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
+import io.sealflow.client.SinkConsumer;
 import io.sealflow.client.SinkTable;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +33,48 @@ class PoisonChangeTest extends PoisonFixture {
       assertEqualRecordIsSkipped(++errorCount);
       restartNodes();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL"})
+  void reshardingThatMeetsAPoisonRecordIsCancelledWithItsAlarm(Placement placement) {
+    options = Map.of("shards", "1");
+    startProducer(placement, 1);
+    sendHour(0);
+    options = Map.of("shards", "2");
+    CheckedChange checked = checkChange(placement, 1);
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    var _ = producer.send(List.of(HOUR, POISON_ID));
+    var _ = producer.seal(2 * HOUR);
+    simulation.runUntil(() -> REMAINING_FAILURES.get() < Integer.MAX_VALUE, Duration.ofSeconds(10));
+
+    var resharding =
+        new ReplacementClient(client).replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(resharding).isCompletedExceptionally();
+    assertThat(resharding.exceptionNow()).hasMessageContainingAll("cancelled", "skip-record");
+    skipRecord();
+    replacePipeline(placement, 1);
+    assertThat(readColumn("subject.out", "id")).hasSize(10);
+  }
+
+  /** An expected failure; see journal/bug-reads-of-an-unavailable-sink.md. */
+  @Test
+  void knownBugReaderOfErrorsDoesNotCatchUpBesideAStoppedShard() {
+    stopShard(Placement.NONE);
+    SinkConsumer consumer = await(client.openConsumer(ConsumerOptions.of("errors")));
+
+    assertThat(hasCaughtUpWithin(consumer, Duration.ofSeconds(10)))
+        .as("true once the bug is fixed")
+        .isFalse();
+    skipRecord();
+    assertThat(hasCaughtUpWithin(consumer, Duration.ofSeconds(10))).isTrue();
+  }
+
+  private boolean hasCaughtUpWithin(SinkConsumer consumer, Duration timeout) {
+    return simulation.tryRunUntil(
+        () -> HourlyTotalsJob.pollBatch(consumer) == null && consumer.hasCaughtUp(), timeout);
   }
 
   @Test

@@ -26,9 +26,14 @@ interface RaftHost extends AutoCloseable {
    * Starts the founder of {@code generation} as its only voter, with the contents of the stored
    * log. Any other session starts with an empty log.
    *
-   * @param onAcknowledgement runs before the server sends a reply or processes one; never after {@link #stopServer}
+   * @param onAcknowledgement runs before the server sends a reply or processes one; never after
+   *     {@link #stopServer}
    */
-  void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement);
+  void startServer(
+      SessionId id,
+      Generation generation,
+      Consumer<RaftMember> onStarted,
+      Runnable onAcknowledgement);
 
   void stopServer(Runnable onStopped);
 

@@ -90,7 +90,11 @@ public final class RatisConsensus implements Consensus {
     this(context, declaredNodes, new RatisHost(context, directory, stateFactory), machineMemory);
   }
 
-  RatisConsensus(NodeContext context, List<NodeSpec> declaredNodes, RaftHost host, MachineMemory machineMemory) {
+  RatisConsensus(
+      NodeContext context,
+      List<NodeSpec> declaredNodes,
+      RaftHost host,
+      MachineMemory machineMemory) {
     memory = new SessionMemory(machineMemory);
     this.context = context;
     this.host = host;

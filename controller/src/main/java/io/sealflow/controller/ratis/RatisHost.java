@@ -67,7 +67,11 @@ final class RatisHost implements RaftHost {
   }
 
   @Override
-  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement) {
+  public void startServer(
+      SessionId id,
+      Generation generation,
+      Consumer<RaftMember> onStarted,
+      Runnable onAcknowledgement) {
     History foundingHistory =
         generation.isFoundedBy(id)
             ? Objects.requireNonNull(contents).replay().createFoundingHistory()

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the controllers' states in rounds, and draws the conclusions that need all participants.
- * Those are the last group's only two voters if one of them has kept running, or two intact ones
- * of its three voters while the third is silent, and otherwise all members that the most advanced
- * log names.
+ * Those are the last group's only two voters if one of them has kept running, or two intact ones of
+ * its three voters while the third is silent, and otherwise all members that the most advanced log
+ * names.
  *
  * <p>If that log lacked a committed command, the voters of the first such command would be among
  * its members, and one of them would have a more advanced log. Declared controllers that the log

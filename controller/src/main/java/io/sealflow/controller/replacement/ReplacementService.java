@@ -9,7 +9,6 @@ import io.sealflow.controller.store.BundleStore;
 import io.sealflow.controller.store.MetadataStore;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.call.Done;
-import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.control.ControlException;
 import io.sealflow.protocol.control.ControlException.Code;
 import io.sealflow.protocol.control.ReplacementMessages.GetVersionStatus;
@@ -40,10 +39,8 @@ import io.sealflow.protocol.topology.SinkKey;
 import io.sealflow.protocol.wire.RecordCodec;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Answers the calls by which an administrator starts and follows a {@link Replacement}. */
@@ -278,14 +275,14 @@ public final class ReplacementService {
 
   /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
   private void requireRunningShards(List<Integer> abandonedStages) {
-    Set<List<Integer>> shardsWithAlarm = new HashSet<>();
-    for (ClusterStatus.Alarm alarm : shardReports.getAlarms()) {
-      if (metadata.getVersions().getActive().stages().contains(alarm.stage())
-          && !abandonedStages.contains(alarm.stage())
-          && !shardsWithAlarm.add(List.of(alarm.stage(), alarm.shard()))) {
-        throw new ControlException(
-            Code.CONFLICT, "a stopped shard cannot reach the barrier: " + alarm.message());
-      }
+    String refusal =
+        StoppedShards.findRefusal(
+            shardReports,
+            stage ->
+                metadata.getVersions().getActive().stages().contains(stage)
+                    && !abandonedStages.contains(stage));
+    if (refusal != null) {
+      throw new ControlException(Code.CONFLICT, refusal);
     }
   }
 

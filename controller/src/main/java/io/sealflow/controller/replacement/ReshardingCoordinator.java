@@ -4,6 +4,7 @@ import io.sealflow.controller.agent.Throttle;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LogCloser;
 import io.sealflow.controller.shard.ShardPlacer;
+import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.controller.store.Transaction;
 import io.sealflow.protocol.control.ReshardingMessages.ParentStatus.State;
@@ -79,6 +80,7 @@ public final class ReshardingCoordinator {
   private final ClusterMetadata metadata;
   private final LogCloser logCloser;
   private final ShardPlacer placer;
+  private final ShardReports shardReports;
   private final Supplier<TruncationHold> hold;
   private final ReshardingReports reports;
   private final Throttle throttle;
@@ -93,11 +95,13 @@ public final class ReshardingCoordinator {
       LeaderContext context,
       LogCloser logCloser,
       ShardPlacer placer,
+      ShardReports shardReports,
       Supplier<TruncationHold> hold) {
     this.hold = hold;
     this.context = context;
     this.logCloser = logCloser;
     this.placer = placer;
+    this.shardReports = shardReports;
     metadata = context.getMetadata();
     reports = new ReshardingReports(metadata);
     throttle = new Throttle(context.getLoop(), MIN_CHECK_INTERVAL, this::advancePhases);
@@ -171,6 +175,11 @@ public final class ReshardingCoordinator {
     ParentShards parents = new ParentShards(metadata, reports, resharding);
     if (!PoisonDecisions.getCorrectionFingerprints(metadata).isEmpty()) {
       transaction.put(resharding.endAttempt(Phase.CANCELLED, "a shard has got a corrected jar"));
+      return;
+    }
+    String refusal = StoppedShards.findRefusal(shardReports, resharding.stages()::contains);
+    if (refusal != null) {
+      transaction.put(resharding.endAttempt(Phase.CANCELLED, refusal));
       return;
     }
     String awaited =

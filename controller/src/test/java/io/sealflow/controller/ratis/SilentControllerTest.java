@@ -76,7 +76,8 @@ class SilentControllerTest {
       } else if (nodeId < 3) {
         group.simulation.getNode(nodeId).restart();
       }
-      group.simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 3000 : 7000)));
+      group.simulation.runFor(
+          Duration.ofMillis(random.nextInt(random.nextBoolean() ? 3000 : 7000)));
     }
     group.healNetwork();
     group.waitUntilSettled();

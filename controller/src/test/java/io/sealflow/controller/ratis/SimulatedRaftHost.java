@@ -74,7 +74,11 @@ final class SimulatedRaftHost implements RaftHost {
   }
 
   @Override
-  public void startServer(SessionId id, Generation generation, Consumer<RaftMember> onStarted, Runnable onAcknowledgement) {
+  public void startServer(
+      SessionId id,
+      Generation generation,
+      Consumer<RaftMember> onStarted,
+      Runnable onAcknowledgement) {
     Log origin = generation.isFoundedBy(id) ? getBestLog() : Log.EMPTY;
     List<byte[]> commands = origin.getCommands(origin.entries().size());
     Log log = new Log(id.session(), generation.number(), origin.getPosition(), commands, List.of());
@@ -82,7 +86,13 @@ final class SimulatedRaftHost implements RaftHost {
         () -> {
           server =
               new SimulatedRaftServer(
-                  loop, id, generation, log, reachablePeers, this::deliverCommands, onAcknowledgement);
+                  loop,
+                  id,
+                  generation,
+                  log,
+                  reachablePeers,
+                  this::deliverCommands,
+                  onAcknowledgement);
           onStarted.accept(server);
         });
   }

@@ -33,7 +33,12 @@ final class SimulatedRaftServer implements RaftMember {
   record Entry(long term, byte[] command, Voters voters) {}
 
   /** The durable part of a session. */
-  record Log(long session, long generation, Position origin, List<byte[]> originCommands, List<Entry> entries) {
+  record Log(
+      long session,
+      long generation,
+      Position origin,
+      List<byte[]> originCommands,
+      List<Entry> entries) {
     static final Log EMPTY = new Log(0, 0, Position.EMPTY, List.of(), List.of());
 
     List<byte[]> getCommands(int entryCount) {

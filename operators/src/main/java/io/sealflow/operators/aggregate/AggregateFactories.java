@@ -68,7 +68,7 @@ public final class AggregateFactories {
         canFail,
         false,
         !component.running() && !hasSessions && list.isCombinable()
-            ? () -> new GroupCombiner(gate, list, rows -> rows)
+            ? () -> new GroupCombiner(gate, list.withRecordCount(component.rules()), rows -> rows)
             : null,
         context -> createLogic(definitions, list, context));
   }
@@ -114,7 +114,11 @@ public final class AggregateFactories {
         canFail,
         hasEqualInputs && list.isCombinable() && RelaxedCondition.of(when).isPresent(),
         isCombinable
-            ? () -> new GroupCombiner(gate, list, new ThresholdPrefilter(definitions.values()))
+            ? () ->
+                new GroupCombiner(
+                    gate,
+                    list.withRecordCount(component.rules()),
+                    new ThresholdPrefilter(definitions.values()))
             : null,
         context -> new ThresholdLogic(definitions, list, hasWideFunctions, history, context));
   }

@@ -1,6 +1,7 @@
 package io.sealflow.operators.aggregate;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.AggregateFunction;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.Expression.Aggregate;
@@ -13,6 +14,7 @@ import io.sealflow.operators.expression.VectorBuilder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The distinct aggregates of a component, each with its own accumulator. An average is replaced by
@@ -87,6 +89,22 @@ record AggregateList(List<Aggregate> declared, List<Aggregate> accumulated, List
   boolean isCombinable() {
     return !canArgumentsFail()
         && accumulated.stream().allMatch(each -> isMergeable(each) && !isSketch(each));
+  }
+
+  /**
+   * Returns the aggregates of combined rows. From {@link RuleVersion#V5} they include a count of
+   * the records, which the hot keys need. An added one comes last, where a merge ignores it.
+   */
+  AggregateList withRecordCount(RuleVersion rules) {
+    if (!rules.isAtLeast(RuleVersion.V5)
+        || accumulated.stream()
+            .anyMatch(
+                each -> each.function() == AggregateFunction.COUNT && each.filter() == null)) {
+      return this;
+    }
+    Aggregate count = new Aggregate(AggregateFunction.COUNT, null, null, FieldType.INT64);
+    return new AggregateList(
+        declared, Stream.concat(accumulated.stream(), Stream.of(count)).toList(), added);
   }
 
   private static boolean isSketch(Aggregate aggregate) {

@@ -47,7 +47,7 @@ record SlidingFactory(
         ? Optional.of(
             new GroupCombiner(
                 Gate.of(Panes.extendSignature(component.signature())),
-                list,
+                list.withRecordCount(component.rules()),
                 rows -> panes.appendPane(rows, 0),
                 rows -> panes.findOverflows(rows).isEmpty()))
         : Optional.empty();
