@@ -28,7 +28,7 @@ The first guess for the limit was 1 MiB, from the manual's figure. These runs sh
 
 **Rejected.** Sending subscriptions only to controllers: nodes relay the metadata to each other, and the controllers would still hold them all.
 
-**Not covered.** Draining workers, or restarting them with less memory, can still concentrate too many replicas. A subscription that was committed at level 4 keeps its long list until its next commit.
+**Not covered.** Restarting workers with less memory can still concentrate too many replicas. A subscription that was committed at level 4 keeps its long list until its next commit.
 
 **Cost.** One field in the stored subscription. A creation visits all subscriptions.
 

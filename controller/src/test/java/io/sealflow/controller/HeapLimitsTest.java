@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.sealflow.protocol.env.NodeSpec;
 
 /** The leader refuses shards and subscriptions that the smallest heap could not hold. */
 class HeapLimitsTest {
@@ -51,6 +54,36 @@ class HeapLimitsTest {
 
     setWorkerHeap(1 << 10);
     assertThat(commitState(opened.getFirst(), 200).revision()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasOfADrainedOrLostWorkerMoveOnlyAsFarAsTheHeapsAllow(boolean isLost) {
+    deployShards(16);
+    int smallId = cluster.specs.size();
+    // The zones repeat after three ids.
+    NodeSpec leaving = cluster.specs.get(smallId - 3);
+    cluster.heapBytesByNodeId.put(smallId, 1L << 20);
+    cluster.addWorker();
+    if (isLost) {
+      cluster.simulation.getNode(leaving.id()).crash();
+    } else {
+      cluster.waitFor(cluster.admin.setDraining(leaving.name(), true));
+    }
+
+    cluster.runForSeconds(200);
+    assertThat(countReplicas(smallId)).isEqualTo(6);
+    assertThat(countReplicas(leaving.id())).isEqualTo(10);
+
+    IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
+    cluster.waitUntil(() -> countReplicas(leaving.id()) == 0);
+    assertThat(countReplicas(smallId)).isLessThanOrEqualTo(6);
+  }
+
+  private long countReplicas(int nodeId) {
+    return cluster.getMetadata().getActivePlacements().stream()
+        .filter(placement -> placement.nodes().contains(nodeId))
+        .count();
   }
 
   private void setWorkerHeap(long heapBytes) {

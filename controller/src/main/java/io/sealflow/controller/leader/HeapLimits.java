@@ -29,6 +29,9 @@ public final class HeapLimits {
   /** A replica takes about a third of this even without state. */
   private static final long HEAP_BYTES_PER_REPLICA = 256 << 10;
 
+  /** A move may exceed the share of a deployment, since zones divide the replicas unevenly. */
+  private static final long MIN_HEAP_BYTES_PER_REPLICA = HEAP_BYTES_PER_REPLICA * 5 / 8;
+
   /** Every node holds all subscriptions, in this fraction of its heap. */
   private static final int SUBSCRIPTION_HEAP_DIVISOR = 8;
 
@@ -100,6 +103,12 @@ public final class HeapLimits {
         presentBytes
             + estimateBytes(subscription, logCount)
             - (previous == null ? 0 : estimateBytes(previous, logCount)));
+  }
+
+  /** Returns whether moves may give {@code worker} a total of {@code replicaCount} replicas. */
+  public static boolean canHoldReplicas(NodeRecord worker, int replicaCount) {
+    return worker.maxHeapBytes() == 0
+        || replicaCount <= worker.maxHeapBytes() / MIN_HEAP_BYTES_PER_REPLICA;
   }
 
   private static void validateShardCount(ClusterMetadata metadata, int shardCount) {

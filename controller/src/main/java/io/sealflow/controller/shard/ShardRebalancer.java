@@ -96,6 +96,7 @@ final class ShardRebalancer {
             || loads.isMisplaced(placement.stage(), targetId)
             || !loads.canJoin(placement.getPeers(nodeId), target.spec())
             || !hasSteadyLoad(targetId)
+            || !loads.hasHeapForReplica(target)
             || loads.getZoneGain(placement, nodeId, target.spec()) < 0) {
           continue;
         }

@@ -1,5 +1,6 @@
 package io.sealflow.controller.shard;
 
+import io.sealflow.controller.leader.HeapLimits;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.NodeLoads;
 import io.sealflow.protocol.env.NodeRole;
@@ -159,7 +160,16 @@ final class WorkerLoads {
   /** Returns the best of {@code candidates} to replace {@code nodeId}, or null if there is none. */
   @Nullable NodeSpec selectWorker(
       ShardPlacement placement, int nodeId, List<NodeRecord> candidates) {
-    return selectWorker(placement.stage(), placement.getPeers(nodeId), candidates);
+    return selectWorker(
+        placement.stage(),
+        placement.getPeers(nodeId),
+        candidates.stream()
+            .filter(node -> node.spec().id() == nodeId || hasHeapForReplica(node))
+            .toList());
+  }
+
+  boolean hasHeapForReplica(NodeRecord worker) {
+    return HeapLimits.canHoldReplicas(worker, getTotalCount(worker.spec().id()) + 1);
   }
 
   private double getPeerShare(ShardPlacement placement, int nodeId) {
