@@ -24,7 +24,7 @@ An independent model-run test ended a gateway of 512 MiB with 2,500 lookups of 2
 **The fix blocked plain lookups.** An independent test of it let 1,200 lookups of one key wait for 30 s. They filled both pools, and a lookup without a requirement waited 28 s behind them.
 A lookup that may wait beyond the default second now moves to a third pool. If that is full, at about 500 such lookups in 512 MiB, it waits only for that second.
 
-**Cost.** A gateway of 512 MiB admits about 160 lookups and 320 uploads with bodies of 64 KiB or more at a time, and thousands of small ones. Connections themselves are still not limited.
+**Cost.** A gateway of 512 MiB admits about 160 lookups and 320 uploads with bodies of 64 KiB or more at a time, and thousands of small ones. Connections have [a limit of their own](bug-gateway-connections.md).
 
 **Tests.** `test_waiting_requests_of_many_connections_fit_the_gateway` and `test_long_waits_block_no_other_lookup` in `python/tests/test_lookups.py`.
 

@@ -4,6 +4,7 @@ import static io.sealflow.system.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -36,6 +37,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -85,6 +90,7 @@ class GatewayLimitsTest {
   private Path adminFile;
   private GatewayClient admin;
   private final List<Socket> sockets = new ArrayList<>();
+  private final Map<Path, SSLContext> contexts = new HashMap<>();
 
   @BeforeEach
   void startCluster() {
@@ -179,6 +185,58 @@ class GatewayLimitsTest {
     var reader = new BufferedReader(new InputStreamReader(slowReader.getInputStream(), UTF_8));
     String answer = reader.lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow();
     assertThat(answer.substring(answer.length() - 3)).isEqualTo("}]}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 70_000})
+  void savesEventsBesideHundredsOfStalledUploads(int sentBytes) throws Exception {
+    assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
+    for (int index = 0; index < 450; index++) {
+      startUpload(adminFile, 1 << 20).getOutputStream().write(new byte[sentBytes]);
+    }
+
+    assertThat(admin.post(EVENTS + 1, createRecord("first", 65_400)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void savesALargeBodyWhileUploadsOfTheGreatestLengthStall() throws Exception {
+    assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
+    for (int index = 0; index < 40; index++) {
+      startUpload(adminFile, 16 << 20).getOutputStream().write(new byte[200_000]);
+    }
+
+    assertThat(admin.post(EVENTS + 1, createRecord("first", 900_000)).status()).isEqualTo(200);
+    sockets.getFirst().setSoTimeout(1);
+    assertThatThrownBy(sockets.getFirst().getInputStream()::read)
+        .as("no upload has timed out yet")
+        .isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
+  void receivesConcurrentBodiesThatExceedTheirMemoryTogether() throws Exception {
+    String body = " ".repeat(12 << 20) + createRecord("first", 1);
+    Callable<Reply> upload = () -> admin.post(EVENTS + 0, body);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Reply> reply : executor.invokeAll(Collections.nCopies(24, upload))) {
+        assertThat(reply.get().status()).as(reply.get().body()).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
+  void survivesConnectionsWhoseLongRequestLinesExceedItsHeap() throws Exception {
+    byte[] request = ("GET /none?cursor=" + "a".repeat(380_000) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8);
+    for (int index = 0; index < 1500; index++) {
+      // The gateway may close the connection.
+      var _ = catchIOException(() -> {
+        Socket socket = openSocket(adminFile);
+        socket.getOutputStream().write(request);
+        readStatusLine(socket);
+      });
+    }
+
+    pipeline.cluster.checkRunning();
+    assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
   }
 
   @Test
@@ -424,14 +482,21 @@ class GatewayLimitsTest {
   }
 
   /** Sends only the headers of a request for events. */
-  private Socket startUpload(Path credentialFile, int bodyLength) throws IOException {
+  private Socket openSocket(Path credentialFile) throws IOException {
+    if (!contexts.containsKey(credentialFile)) {
+      contexts.put(credentialFile, Credential.read(credentialFile).createJdkContext());
+    }
     Socket socket =
-        Credential.read(credentialFile)
-            .createJdkContext()
+        contexts.get(credentialFile)
             .getSocketFactory()
             .createSocket("127.0.0.1", gateway.httpPort());
     sockets.add(socket);
     socket.setSoTimeout((int) DeployedPipeline.TIMEOUT.toMillis());
+    return socket;
+  }
+
+  private Socket startUpload(Path credentialFile, int bodyLength) throws IOException {
+    Socket socket = openSocket(credentialFile);
     socket
         .getOutputStream()
         .write(

@@ -77,8 +77,7 @@ public final class GatewayHandler implements HttpServer.Handler {
           "earlier reports are still waiting for the controllers; repeat the request");
 
   private final RequestAdmission admission = new RequestAdmission(HEAP_BYTES);
-  private final MemorySemaphore uploadMemory =
-      new MemorySemaphore(HEAP_BYTES / 8, Request.CHUNK_BYTES);
+  private final UploadMemory uploadMemory = new UploadMemory(HEAP_BYTES / 8);
   private @Nullable List<Route> routes;
 
   /**
@@ -110,7 +109,8 @@ public final class GatewayHandler implements HttpServer.Handler {
       try {
         request.checkCredential();
         refuseCrossSiteRequest(exchange);
-        admitted = admission.admitRequest(exchange, isLookup);
+        request.receiveFirstChunk();
+        admitted = admission.admitRequest(exchange, request, isLookup);
         request.receiveBody(uploadMemory);
         if (!areRevocationsCurrent.getAsBoolean()) {
           throw new HttpFailure(

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A share of the heap, for which large requests wait in the order of their arrival. */
@@ -48,6 +49,11 @@ final class MemorySemaphore {
     return units.tryAcquire(count) ? new Reservation(count) : null;
   }
 
+  /** Queues a request that has another way to proceed. Not to be mixed with {@link #reserveBytes}. */
+  Waiter addWaiter() {
+    return new Waiter();
+  }
+
   /** Returns the smallest request that is not exempt. */
   long getMinCountedBytes() {
     return exemptBytes + 1;
@@ -59,6 +65,33 @@ final class MemorySemaphore {
 
   private int countUnits(long byteCount) {
     return isExempt(byteCount) ? 0 : Math.clamp(byteCount / UNIT_BYTES, 1, unitCount);
+  }
+
+  /** A position in the queue, which is kept between attempts. */
+  final class Waiter implements AutoCloseable {
+    private final Long startNanos = System.nanoTime();
+
+    private Waiter() {
+      waitStartNanos.add(startNanos);
+    }
+
+    /** Returns null after {@code timeout} if the bytes are not free, or an earlier request waits. */
+    @Nullable Reservation tryReserveBytes(long byteCount, Duration timeout)
+        throws InterruptedException {
+      if (!startNanos.equals(waitStartNanos.peek())) {
+        Thread.sleep(timeout);
+        return null;
+      }
+      int count = countUnits(byteCount);
+      return units.tryAcquire(count, timeout.toNanos(), TimeUnit.NANOSECONDS)
+          ? new Reservation(count)
+          : null;
+    }
+
+    @Override
+    public void close() {
+      waitStartNanos.remove(startNanos);
+    }
   }
 
   /** Bytes that one thread holds. */

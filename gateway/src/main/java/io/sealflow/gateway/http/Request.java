@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class Request {
   private @Nullable Semaphore heldPermits;
   private byte[] requestBody = {};
   private int bodyLength;
+  private boolean hasMoreChunks;
   private int responseStatus;
   private String responseType = "";
   private byte[] responseBody = {};
@@ -181,21 +183,42 @@ final class Request {
     reservations.clear();
   }
 
-  /** Reads the body, up to one byte beyond the limit. Its first chunk needs no {@code memory}. */
-  void receiveBody(MemorySemaphore memory) throws IOException {
-    if (!readBody(CHUNK_BYTES)) {
-      String declared = exchange.getHeader("Content-Length");
-      int capacity =
-          1
-              + Math.clamp(
-                  declared == null ? MAX_BODY_BYTES : Long.parseLong(declared),
-                  bodyLength,
-                  MAX_BODY_BYTES);
-      reserveMemory(memory, capacity);
+  /** Reads the body's first chunk into the connection's memory, which a stalled client can lose. */
+  void receiveFirstChunk() throws IOException {
+    hasMoreChunks = !readBody(CHUNK_BYTES, exchange::setBufferedBytes);
+  }
+
+  boolean hasMoreChunks() {
+    return hasMoreChunks;
+  }
+
+  int getBufferBytes() {
+    return requestBody.length;
+  }
+
+  /** Reads the rest of the body into {@code memory}, up to one byte beyond the limit. */
+  void receiveBody(UploadMemory memory) throws IOException, InterruptedException {
+    String declared =
+        exchange.getHeader("Transfer-Encoding") == null ? exchange.getHeader("Content-Length") : null;
+    int maxCapacity =
+        1
+            + Math.clamp(
+                declared == null ? MAX_BODY_BYTES : Long.parseLong(declared), 0, MAX_BODY_BYTES);
+    MemorySemaphore.Reservation previous = null;
+    while (hasMoreChunks && bodyLength < maxCapacity) {
+      // The last part may exceed the length that readBody awaits by a chunk.
+      UploadMemory.Grant grant =
+          memory.reserveBuffer(Math.min(2 * bodyLength + CHUNK_BYTES, maxCapacity), maxCapacity);
+      addReservation(grant.reservation());
       checkCredential();
-      requestBody = Arrays.copyOf(requestBody, capacity);
+      requestBody = Arrays.copyOf(requestBody, grant.capacity());
+      if (previous != null) {
+        previous.shrinkTo(0);
+      }
+      previous = grant.reservation();
       exchange.restartDeadline();
-      readBody(capacity);
+      int minLength = grant.capacity() == maxCapacity ? maxCapacity : 2 * bodyLength;
+      hasMoreChunks = !readBody(minLength, _ -> {});
     }
     arrivalNanos = System.nanoTime();
   }
@@ -249,6 +272,7 @@ final class Request {
   void writeResponse() throws IOException {
     requestBody = new byte[0];
     reservations.forEach(reservation -> reservation.shrinkTo(responseBody.length));
+    exchange.setBufferedBytes(hasReservedMemory() ? 0 : responseBody.length);
     exchange.sendResponse(responseStatus, responseType, responseBody);
   }
 
@@ -258,7 +282,7 @@ final class Request {
   }
 
   /** Reads until there are {@code minLength} bytes, and returns whether the body ends before. */
-  private boolean readBody(int minLength) throws IOException {
+  private boolean readBody(int minLength, IntConsumer bufferListener) throws IOException {
     while (bodyLength < minLength) {
       byte[] part = exchange.readBodyPart();
       if (part == null) {
@@ -266,7 +290,10 @@ final class Request {
       }
       int count = Math.min(part.length, MAX_BODY_BYTES + 1 - bodyLength);
       if (bodyLength + count > requestBody.length) {
-        requestBody = Arrays.copyOf(requestBody, 2 * bodyLength + count);
+        // Doubling beyond minLength would waste the pool in which large uploads wait.
+        int capacity = Math.max(bodyLength + count, Math.min(2 * bodyLength + count, minLength));
+        bufferListener.accept(capacity);
+        requestBody = Arrays.copyOf(requestBody, capacity);
       }
       System.arraycopy(part, 0, requestBody, bodyLength, count);
       bodyLength += count;

@@ -5,12 +5,11 @@ import io.sealflow.gateway.server.HttpExchange;
 /**
  * Bounds the heap that requests hold before any other pool counts it: their thread, their head and
  * the first chunk of their body. A queue would hold the same, so further requests get 503.
+ * A request is admitted only after that chunk has arrived, so a client that stalls before takes nothing.
  */
 final class RequestAdmission {
-  private static final int FIXED_BYTES = 8 << 10;
-
-  /** The buffer doubles, and the connection queues a further chunk. */
-  private static final int COPIES_PER_BODY_BYTE = 3;
+  /** With this, one kind of request takes at most half of the connections that the server holds. */
+  private static final int FIXED_BYTES = 16 << 10;
 
   // Separate, because each kind of request can wait for the effect of a later kind.
   private final MemorySemaphore lookups;
@@ -18,41 +17,41 @@ final class RequestAdmission {
   private final MemorySemaphore events;
   private final MemorySemaphore otherWrites;
 
+  /** Events of more than one chunk. They may still stall, which must not refuse the others. */
+  private final MemorySemaphore uploads;
+
   RequestAdmission(long heapBytes) {
     lookups = new MemorySemaphore(heapBytes / 16, 0);
-    reads = new MemorySemaphore(heapBytes / 32, 0);
-    events = new MemorySemaphore(heapBytes / 8, 0);
+    reads = new MemorySemaphore(heapBytes / 16, 0);
+    events = new MemorySemaphore(heapBytes / 16, 0);
+    uploads = new MemorySemaphore(heapBytes / 16, 0);
     otherWrites = new MemorySemaphore(heapBytes / 32, 0);
   }
 
   /** Returns the reservation for {@code exchange}, or throws an {@link HttpFailure}. */
-  MemorySemaphore.Reservation admitRequest(HttpExchange exchange, boolean isLookup) {
+  MemorySemaphore.Reservation admitRequest(HttpExchange exchange, Request request, boolean isLookup) {
     long byteCount =
         FIXED_BYTES
             + 2L * exchange.getUri().toString().length()
-            + COPIES_PER_BODY_BYTE * getFirstChunkBytes(exchange);
+            + request.getBufferBytes();
     MemorySemaphore.Reservation reservation =
-        (isLookup ? lookups : selectPool(exchange)).tryReserveBytes(byteCount);
+        (isLookup ? lookups : selectPool(exchange, request)).tryReserveBytes(byteCount);
     if (reservation == null) {
       exchange.setResponseHeader("Retry-After", "1");
       throw new HttpFailure(
           503, "UNAVAILABLE", "the gateway's heap can hold no further request; repeat it");
     }
+    exchange.setBufferedBytes(0);
     return reservation;
   }
 
-  private MemorySemaphore selectPool(HttpExchange exchange) {
+  private MemorySemaphore selectPool(HttpExchange exchange, Request request) {
     if (exchange.getMethod().equals("GET")) {
       return reads;
     }
-    return exchange.getUri().getRawPath().endsWith("/events") ? events : otherWrites;
-  }
-
-  private static long getFirstChunkBytes(HttpExchange exchange) {
-    if (exchange.getHeader("Transfer-Encoding") != null) {
-      return Request.CHUNK_BYTES;
+    if (!request.getRawPath().endsWith("/events")) {
+      return otherWrites;
     }
-    String declared = exchange.getHeader("Content-Length");
-    return declared == null ? 0 : Math.min(Long.parseLong(declared), Request.CHUNK_BYTES);
+    return request.hasMoreChunks() ? uploads : events;
   }
 }

@@ -1,8 +1,10 @@
 package io.sealflow.gateway.server;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -44,10 +46,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Added to the size of each queued object, so that empty ones count too. */
   private static final int OBJECT_BYTES = 256;
 
+  /** The heap of an idle connection: its TLS engine, its handlers and its thread's stack. */
+  private static final int FIXED_BYTES = 28 << 10;
+
+  /** The decoder's buffer for a line doubles, and is kept until the connection ends. */
+  private static final int DECODER_BYTES_PER_HEAD_BYTE = 2;
+
+  /** The shortest header has three bytes, and is decoded into three objects. */
+  private static final int HEAP_BYTES_PER_HEADER_BYTE = 32;
+
   record BodyPart(byte[] bytes, boolean isLast) {}
+
+  /** Precedes the decoder, and reserves what that holds of an incomplete head. */
+  final class HeadCounter extends ChannelInboundHandlerAdapter {
+    private long maxHeadBytes;
+    private long reservedBytes;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      undecodedBytes += ((ByteBuf) message).readableBytes();
+      context.fireChannelRead(message);
+      maxHeadBytes = Math.max(maxHeadBytes, Math.max(undecodedBytes, lastHeadBytes));
+      long byteCount =
+          DECODER_BYTES_PER_HEAD_BYTE * maxHeadBytes
+              + HEAP_BYTES_PER_HEADER_BYTE * Math.min(undecodedBytes, HttpServer.MAX_HEADER_BYTES);
+      reservation.addBytes(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+    }
+  }
 
   final Channel channel;
   final @Nullable SSLEngine engine;
+  final ConnectionMemory.Reservation reservation;
   private final HttpServer.Handler handler;
 
   /** Holds an {@link HttpRequest} and its {@link BodyPart}s, and at the end an IOException. */
@@ -58,10 +88,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The bytes that the handler has taken of the present request. */
   private volatile long takenBytes;
 
+  // Of the I/O thread: the input since the decoder's last output, and the size of the last head.
+  private long undecodedBytes;
+  private long lastHeadBytes;
+
   /** When the connection was accepted, or its last response was started. */
   long lastWriteNanos = System.nanoTime();
 
-  HttpConnection(Channel channel, @Nullable SSLEngine engine, HttpServer.Handler handler) {
+  HttpConnection(Channel channel, @Nullable SSLEngine engine, HttpServer.Handler handler, ConnectionMemory memory) {
+    reservation = memory.createReservation(() -> close(new IOException("the connections exceed their share of the heap")));
+    var _ = channel.closeFuture().addListener(_ -> reservation.releaseBytes());
     this.channel = channel;
     this.engine = engine;
     this.handler = handler;
@@ -69,12 +105,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    reservation.addBytes(FIXED_BYTES);
     Thread.startVirtualThread(this::serveRequests);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (message instanceof HttpRequest) {
+    undecodedBytes = 0;
+    if (message instanceof HttpRequest request) {
+      lastHeadBytes = getTextBytes(request);
       addInput(message);
     } else if (message.decoderResult().isFailure()) {
       input.add(new IOException(message.decoderResult().cause()));
@@ -96,6 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Returns the next input. Closes the connection if that fails, or takes beyond the deadline. */
   <T> T takeInput(Class<T> type, long deadlineNanos) throws IOException {
     Object next;
+    reservation.beginWait();
     try {
       long remainingNanos = deadlineNanos - System.nanoTime();
       next = remainingNanos < 0 ? null : input.poll(remainingNanos, TimeUnit.NANOSECONDS);
@@ -103,8 +143,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Thread.currentThread().interrupt();
       next = new InterruptedIOException();
     }
+    reservation.endWait();
     if (type.isInstance(next)) {
       long sizeBytes = getSize(next);
+      reservation.addBytes(-sizeBytes);
       takenBytes = next instanceof HttpRequest ? 0 : takenBytes + sizeBytes;
       long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
       // Every pause is followed by this condition, at the latest when the queue is empty.
@@ -124,7 +166,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void addInput(Object next) {
-    queuedBytes.addAndGet(getSize(next));
+    long sizeBytes = getSize(next);
+    reservation.addBytes(sizeBytes);
+    queuedBytes.addAndGet(sizeBytes);
     input.add(next);
     updateReading();
   }
@@ -140,33 +184,47 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return (long) OBJECT_BYTES + part.bytes.length;
     }
     HttpRequest request = (HttpRequest) queued;
-    long sizeBytes = (long) OBJECT_BYTES + request.uri().length();
+    return OBJECT_BYTES * (1L + request.headers().size()) + getTextBytes(request);
+  }
+
+  private static long getTextBytes(HttpRequest request) {
+    long sizeBytes = request.uri().length();
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
-      sizeBytes += (long) OBJECT_BYTES + header.getKey().length() + header.getValue().length();
+      sizeBytes += (long) header.getKey().length() + header.getValue().length();
     }
     return sizeBytes;
   }
 
   private void serveRequests() {
     try {
-      HttpExchange exchange;
-      do {
-        exchange =
-            new HttpExchange(
-                this, takeInput(HttpRequest.class, System.nanoTime() + REQUEST_TIMEOUT.toNanos()));
-        String violation = exchange.findViolation();
-        if (violation == null) {
-          handler.handleExchange(exchange);
-        } else {
-          exchange.sendText(400, "text/plain", violation + "\n");
-        }
-      } while (exchange.keepsConnection());
+      for (boolean keepsConnection = true; keepsConnection; ) {
+        keepsConnection = serveRequest();
+      }
     } catch (IOException exception) {
       close(exception);
     } finally {
       var _ = channel.close();
     }
+  }
+
+  /** Returns whether the connection stays open. An idle one retains nothing of its last request. */
+  private boolean serveRequest() throws IOException {
+    HttpRequest request =
+        takeInput(HttpRequest.class, System.nanoTime() + REQUEST_TIMEOUT.toNanos());
+    // The exchange copies the request line into a URI.
+    long headBytes = getSize(request) + request.uri().length();
+    reservation.addBytes(headBytes);
+    HttpExchange exchange = new HttpExchange(this, request);
+    String violation = exchange.findViolation();
+    if (violation == null) {
+      handler.handleExchange(exchange);
+    } else {
+      exchange.sendText(400, "text/plain", violation + "\n");
+    }
+    exchange.setBufferedBytes(0);
+    reservation.addBytes(-headBytes);
+    return exchange.keepsConnection();
   }
 
   private void close(Throwable cause) {

@@ -45,6 +45,7 @@ public final class HttpExchange {
   private @Nullable URI uri;
   private boolean hasBodyEnded;
   private long deadlineNanos;
+  private long bufferedBytes;
   private BooleanSupplier mayExtendDeadline = () -> true;
   private BooleanSupplier mayAbortResponse = () -> true;
 
@@ -100,6 +101,15 @@ public final class HttpExchange {
     deadlineNanos = System.nanoTime() + TRANSFER_TIMEOUT.toNanos();
   }
 
+  /**
+   * Declares the heap that the handler holds for this exchange, and that no pool of its own counts.
+   * If the connections hold too much, this may close the connection.
+   */
+  public void setBufferedBytes(long byteCount) {
+    connection.reservation.addBytes(byteCount - bufferedBytes);
+    bufferedBytes = byteCount;
+  }
+
   /** Returns the next bytes of the request's body, or null at its end. */
   public byte @Nullable [] readBodyPart() throws IOException {
     if (hasBodyEnded) {
@@ -116,7 +126,9 @@ public final class HttpExchange {
   }
 
   public void sendText(int status, String contentType, String text) throws IOException {
-    sendResponse(status, contentType, text.getBytes(UTF_8));
+    byte[] body = text.getBytes(UTF_8);
+    setBufferedBytes((long) text.length() + body.length);
+    sendResponse(status, contentType, body);
   }
 
   public void sendResponse(int status, String contentType, byte[] body) throws IOException {
@@ -176,12 +188,14 @@ public final class HttpExchange {
   private void writePart(Object part) throws IOException {
     ChannelFuture write = connection.channel.writeAndFlush(part);
     boolean isDone;
+    connection.reservation.beginWait();
     do {
       isDone = write.awaitUninterruptibly(TRANSFER_TIMEOUT.dividedBy(10).toMillis());
       if (System.nanoTime() - deadlineNanos > 0 && mayAbortResponse.getAsBoolean()) {
         throw new SocketTimeoutException("the client does not read the response");
       }
     } while (!isDone);
+    connection.reservation.endWait();
     if (!write.isSuccess()) {
       throw new IOException(write.cause());
     }

@@ -25,11 +25,16 @@ public final class HttpServer implements AutoCloseable {
   /** These threads encrypt and parse; each starts with its first connection. */
   private static final int MAX_IO_THREAD_COUNT = 4;
 
+  /** All connections together may hold this fraction of the heap. */
+  private static final int HEAP_DIVISOR = 4;
+
+  static final int MAX_HEADER_BYTES = 64 << 10;
+
   /** A request line may hold the cursor of a sink with thousands of logs. */
   private static final HttpDecoderConfig DECODER_LIMITS =
       new HttpDecoderConfig()
           .setMaxInitialLineLength(384 << 10)
-          .setMaxHeaderSize(64 << 10)
+          .setMaxHeaderSize(MAX_HEADER_BYTES)
           .setMaxChunkSize(64 << 10);
 
   /** Answers one request, and may block. An exception closes the connection. */
@@ -46,6 +51,13 @@ public final class HttpServer implements AutoCloseable {
    */
   public HttpServer(InetSocketAddress address, @Nullable SSLContext tls, Handler handler)
       throws IOException {
+    this(address, tls, handler, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  }
+
+  HttpServer(
+      InetSocketAddress address, @Nullable SSLContext tls, Handler handler, long capacityBytes)
+      throws IOException {
+    ConnectionMemory memory = new ConnectionMemory(capacityBytes);
     int threadCount = Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     group =
         new MultiThreadIoEventLoopGroup(
@@ -58,7 +70,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    startConnection(channel, tls, handler);
+                    startConnection(channel, tls, handler, memory);
                   }
                 })
             .bind(address)
@@ -79,7 +91,7 @@ public final class HttpServer implements AutoCloseable {
     var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static void startConnection(Channel channel, @Nullable SSLContext tls, Handler handler) {
+  private static void startConnection(Channel channel, @Nullable SSLContext tls, Handler handler, ConnectionMemory memory) {
     SSLEngine engine = tls == null ? null : tls.createSSLEngine();
     if (engine != null) {
       engine.setUseClientMode(false);
@@ -91,10 +103,10 @@ public final class HttpServer implements AutoCloseable {
       encryption.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(encryption);
     }
-    HttpConnection connection = new HttpConnection(channel, engine, handler);
+    HttpConnection connection = new HttpConnection(channel, engine, handler, memory);
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(DECODER_LIMITS), new HttpServerExpectContinueHandler(), connection);
+            connection.new HeadCounter(), new HttpServerCodec(DECODER_LIMITS), new HttpServerExpectContinueHandler(), connection);
   }
 }

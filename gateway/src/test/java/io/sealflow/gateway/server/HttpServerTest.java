@@ -2,7 +2,14 @@ package io.sealflow.gateway.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -154,6 +161,83 @@ class HttpServerTest {
           .isGreaterThan((long) requestCount * request.length());
       assertThat(upload).succeedsWithin(TIMEOUT);
     }
+  }
+
+  static Stream<String> createStalledRequests() {
+    String cursor = "a".repeat(100_000);
+    return Stream.of(
+        "",
+        "GET /" + cursor,
+        "GET /" + cursor + " HTTP/1.1\r\n\r\n",
+        "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\npart");
+  }
+
+  @ParameterizedTest
+  @MethodSource("createStalledRequests")
+  void closesTheLongestWaitingConnectionsBeyondItsCapacity(String stalledRequest) throws Exception {
+    CountDownLatch started = new CountDownLatch(1);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    HttpServer.Handler handler =
+        exchange -> {
+          if (exchange.getUri().getPath().equals("/busy")) {
+            started.countDown();
+            release.join();
+          }
+          echoBody(exchange);
+        };
+    List<Socket> sockets = new ArrayList<>();
+    try (HttpServer server = startSmallServer(handler);
+        Socket busy = sendText(server, "GET /busy HTTP/1.0\r\n\r\n");
+        Socket oldest = sendText(server, stalledRequest)) {
+      started.await();
+      // Below the timeouts, which would close the connection too.
+      long deadlineNanos = System.nanoTime() + HttpExchange.TRANSFER_TIMEOUT.toNanos() * 2 / 3;
+      while (!isClosed(oldest)) {
+        assertThat(System.nanoTime() - deadlineNanos).isNegative();
+        var _ = catchIOException(() -> sockets.add(sendText(server, stalledRequest)));
+      }
+
+      release.complete(null);
+      assertThat(readUntilClosed(busy)).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void releasesTheMemoryOfEachRequestAndConnection() throws IOException {
+    String body = "x".repeat(20_000);
+    String request = "POST /%s HTTP/1.1\r\nContent-Length: 20000\r\n\r\n%1$s".formatted(body);
+    HttpServer.Handler handler =
+        exchange -> exchange.sendText(200, "text/plain", new String(readBody(exchange), UTF_8));
+    try (HttpServer server = startSmallServer(handler)) {
+      for (int connection = 0; connection < 100; connection++) {
+        try (Socket socket = sendText(server, "")) {
+          var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+          for (int index = 0; index < (connection == 0 ? 100 : 1); index++) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            assertThat(reader.lines().takeWhile(line -> !line.isEmpty())).isNotEmpty();
+            assertThat(reader.skip(body.length())).isEqualTo(body.length());
+          }
+          socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+          assertThat(readUntilClosed(socket)).startsWith("HTTP/1.1 200");
+        }
+      }
+    }
+  }
+
+  /** Discards input, and waits briefly for more. */
+  private static boolean isClosed(Socket socket) throws IOException {
+    socket.setSoTimeout(50);
+    return !(catchIOException(() -> socket.getInputStream().readAllBytes())
+        instanceof SocketTimeoutException);
+  }
+
+  private static HttpServer startSmallServer(HttpServer.Handler handler) throws IOException {
+    return new HttpServer(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, handler, 1 << 20);
   }
 
   private static HttpServer startServer(HttpServer.Handler handler) throws IOException {
