@@ -10,9 +10,12 @@
 
 **Fix.**
 
-- `ConnectionMemory` counts what connections hold outside the gateway's pools: a fixed size, heads, queued input, a body's first chunk and small responses. Beyond a quarter of the heap it closes those that have waited longest for their clients, if for more than a second, and otherwise the one that grows. It serves every node's HTTP port.
-- A request is admitted after its first chunk, with the size of its buffer. Events of more than one chunk have a pool of their own.
+- `ConnectionMemory` counts what connections hold outside the gateway's pools: a fixed size, heads, queued input and small responses. Beyond a quarter of the heap it closes those that have waited longest for their clients, if for more than a second, and otherwise the one that grows. It serves every node's HTTP port.
+- The first 64 KiB of bodies have an eighth of the heap, with the same eviction. A body that still does not fit is discarded as it arrives, and gets 503.
+- A request is admitted after that chunk, with the size of its buffer. Events of more than one chunk have a pool of their own.
 - `UploadMemory` lets a buffer double as its body arrives. If that pool is full, a body also queues for its greatest length in a second one, so partial buffers cannot deadlock.
+
+**What failed.** With the first chunks in the connections' pool, `test_waiting_requests_of_many_connections_fit_the_gateway` lost connections instead of getting 503, in one run on an overloaded machine. By reading, the I/O threads run ahead of the handlers, so a burst of bodies evicted idle connections.
 
 | Rejected | Why |
 |---|---|

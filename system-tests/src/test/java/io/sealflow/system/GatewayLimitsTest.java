@@ -214,10 +214,10 @@ class GatewayLimitsTest {
 
   @Test
   void receivesConcurrentBodiesThatExceedTheirMemoryTogether() throws Exception {
-    String body = " ".repeat(12 << 20) + createRecord("first", 1);
+    String body = createRecord("first", 500_000).repeat(24);
     Callable<Reply> upload = () -> admin.post(EVENTS + 0, body);
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Reply> reply : executor.invokeAll(Collections.nCopies(24, upload))) {
+      for (Future<Reply> reply : executor.invokeAll(Collections.nCopies(12, upload))) {
         assertThat(reply.get().status()).as(reply.get().body()).isEqualTo(200);
       }
     }

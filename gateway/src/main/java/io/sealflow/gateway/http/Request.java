@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Request {
   static final int MAX_BODY_BYTES = 16 << 20;
-  static final int CHUNK_BYTES = 64 << 10;
+  static final int CHUNK_BYTES = HttpExchange.FIRST_CHUNK_BYTES;
 
   private static final ObjectMapper JSON =
       new ObjectMapper()
@@ -187,7 +186,11 @@ final class Request {
 
   /** Reads the body's first chunk into the connection's memory, which a stalled client can lose. */
   void receiveFirstChunk() throws IOException {
-    hasMoreChunks = !readBody(CHUNK_BYTES, exchange::setBufferedBytes);
+    try {
+      hasMoreChunks = !readBody(CHUNK_BYTES);
+    } catch (HttpExchange.BodyRefusedException _) {
+      throw RequestAdmission.createRefusal(exchange);
+    }
   }
 
   boolean hasMoreChunks() {
@@ -220,7 +223,7 @@ final class Request {
       previous = grant.reservation();
       exchange.restartDeadline();
       int minLength = grant.capacity() == maxCapacity ? maxCapacity : 2 * bodyLength;
-      hasMoreChunks = !readBody(minLength, _ -> {});
+      hasMoreChunks = !readBody(minLength);
     }
     arrivalNanos = System.nanoTime();
   }
@@ -274,7 +277,7 @@ final class Request {
   void writeResponse() throws IOException {
     requestBody = new byte[0];
     reservations.forEach(reservation -> reservation.shrinkTo(responseBody.length));
-    exchange.setBufferedBytes(hasReservedMemory() ? 0 : responseBody.length);
+    exchange.setResponseBytes(hasReservedMemory() ? 0 : responseBody.length);
     exchange.sendResponse(responseStatus, responseType, responseBody);
   }
 
@@ -284,7 +287,7 @@ final class Request {
   }
 
   /** Reads until there are {@code minLength} bytes, and returns whether the body ends before. */
-  private boolean readBody(int minLength, IntConsumer bufferListener) throws IOException {
+  private boolean readBody(int minLength) throws IOException {
     while (bodyLength < minLength) {
       byte[] part = exchange.readBodyPart();
       if (part == null) {
@@ -294,7 +297,6 @@ final class Request {
       if (bodyLength + count > requestBody.length) {
         // Doubling beyond minLength would waste the pool in which large uploads wait.
         int capacity = Math.max(bodyLength + count, Math.min(2 * bodyLength + count, minLength));
-        bufferListener.accept(capacity);
         requestBody = Arrays.copyOf(requestBody, capacity);
       }
       System.arraycopy(part, 0, requestBody, bodyLength, count);

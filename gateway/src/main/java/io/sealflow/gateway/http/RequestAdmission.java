@@ -37,12 +37,16 @@ final class RequestAdmission {
     MemorySemaphore.Reservation reservation =
         (isLookup ? lookups : selectPool(exchange, request)).tryReserveBytes(byteCount);
     if (reservation == null) {
-      exchange.setResponseHeader("Retry-After", "1");
-      throw new HttpFailure(
-          503, "UNAVAILABLE", "the gateway's heap can hold no further request; repeat it");
+      throw createRefusal(exchange);
     }
-    exchange.setBufferedBytes(0);
+    exchange.releaseFirstChunk();
     return reservation;
+  }
+
+  static HttpFailure createRefusal(HttpExchange exchange) {
+    exchange.setResponseHeader("Retry-After", "1");
+    return new HttpFailure(
+        503, "UNAVAILABLE", "the gateway's heap can hold no further request; repeat it");
   }
 
   private MemorySemaphore selectPool(HttpExchange exchange, Request request) {

@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
- * Bounds the heap that the connections of a server hold together. Beyond the capacity, it closes
- * those that have waited longest for their clients, and otherwise the one that needs more.
+ * Bounds heap that the connections of a server hold together. Beyond the capacity, it closes the
+ * holders that have waited longest for their clients, and otherwise refuses further bytes.
  */
 final class ConnectionMemory {
   /** A shorter wait may be a round trip of an active client. */
@@ -25,91 +26,94 @@ final class ConnectionMemory {
 
   private final long capacityBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
+  private final Set<Reservation> holders = ConcurrentHashMap.newKeySet();
 
   ConnectionMemory(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Returns an empty reservation that waits for its client. {@code closer} must not block. */
-  Reservation createReservation(Runnable closer) {
-    Reservation reservation = new Reservation(closer);
-    reservations.add(reservation);
-    return reservation;
+  /**
+   * Returns an empty reservation.
+   *
+   * @param getWaitNanos returns for how long the connection has waited for its client
+   * @param closer closes the connection without blocking
+   */
+  Reservation createReservation(LongSupplier getWaitNanos, Runnable closer) {
+    return new Reservation(getWaitNanos, closer);
   }
 
-  private synchronized void evictConnections(Reservation requester) {
+  /** Returns whether the capacity then suffices. */
+  private synchronized boolean evictConnections() {
     if (reservedBytes.get() <= capacityBytes) {
-      return;
+      return true;
     }
-    long nowNanos = System.nanoTime();
     List<Candidate> candidates =
-        reservations.stream()
-            .filter(each -> each.isWaiting)
-            .map(each -> new Candidate(each, nowNanos - each.waitStartNanos))
+        holders.stream()
+            .map(each -> new Candidate(each, each.getWaitNanos.getAsLong()))
             .filter(each -> each.waitNanos >= MIN_WAIT_NANOS)
             .sorted(Comparator.comparingLong(Candidate::waitNanos).reversed())
             .toList();
     for (Candidate candidate : candidates) {
       if (reservedBytes.get() > capacityBytes - capacityBytes / EVICTION_DIVISOR) {
-        candidate.reservation.evictConnection();
+        candidate.reservation.closeConnection();
       }
     }
-    if (reservedBytes.get() > capacityBytes) {
-      requester.evictConnection();
-    }
+    return reservedBytes.get() <= capacityBytes;
   }
 
   /** The bytes of one connection. Any thread may call its methods. */
   final class Reservation {
+    private final LongSupplier getWaitNanos;
     private final Runnable closer;
-    private volatile long waitStartNanos = System.nanoTime();
-    private volatile boolean isWaiting = true;
     private long usedBytes;
     private long roundedBytes;
     private boolean isReleased;
 
-    private Reservation(Runnable closer) {
+    private Reservation(LongSupplier getWaitNanos, Runnable closer) {
+      this.getWaitNanos = getWaitNanos;
       this.closer = closer;
     }
 
-    /** Adds {@code deltaBytes}, which may be negative. May close this connection or others. */
+    /** Adds {@code deltaBytes}, which may be negative. Closes the connection if they do not fit. */
     void addBytes(long deltaBytes) {
-      if (updateBytes(deltaBytes)) {
-        evictConnections(this);
+      if (!tryAddBytes(deltaBytes)) {
+        closeConnection();
       }
     }
 
-    /** Marks the start of a wait for the client's input, or for it to read a response. */
-    void beginWait() {
-      waitStartNanos = System.nanoTime();
-      isWaiting = true;
-    }
-
-    void endWait() {
-      isWaiting = false;
+    /** Returns false, and adds nothing, if {@code deltaBytes} do not fit. */
+    boolean tryAddBytes(long deltaBytes) {
+      boolean fits = !updateBytes(deltaBytes) || evictConnections();
+      if (!fits) {
+        var _ = updateBytes(-deltaBytes);
+      }
+      return fits;
     }
 
     /** Releases all bytes, and ignores later changes. */
     synchronized void releaseBytes() {
       isReleased = true;
-      reservedBytes.addAndGet(-roundedBytes);
-      roundedBytes = 0;
-      reservations.remove(this);
+      var _ = updateBytes(0);
     }
 
     /** Returns whether this has grown, and the capacity is exceeded. */
     private synchronized boolean updateBytes(long deltaBytes) {
       usedBytes += deltaBytes;
       long growthBytes =
-          isReleased ? 0 : Math.ceilDiv(usedBytes, UNIT_BYTES) * UNIT_BYTES - roundedBytes;
+          (isReleased ? 0 : Math.ceilDiv(usedBytes, UNIT_BYTES) * UNIT_BYTES) - roundedBytes;
+      if (growthBytes == 0) {
+        return false;
+      }
       roundedBytes += growthBytes;
-      return growthBytes != 0
-          && reservedBytes.addAndGet(growthBytes) > capacityBytes
-          && growthBytes > 0;
+      if (roundedBytes > 0) {
+        holders.add(this);
+      } else {
+        holders.remove(this);
+      }
+      return reservedBytes.addAndGet(growthBytes) > capacityBytes && growthBytes > 0;
     }
 
-    private void evictConnection() {
+    private void closeConnection() {
       releaseBytes();
       closer.run();
     }

@@ -55,7 +55,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The shortest header has three bytes, and is decoded into three objects. */
   private static final int HEAP_BYTES_PER_HEADER_BYTE = 32;
 
-  record BodyPart(byte[] bytes, boolean isLast) {}
+  /** A body of up to this size, such as a seal, is never refused. */
+  private static final int EXEMPT_BODY_BYTES = 4 << 10;
+
+  private static final long NOT_WAITING = Long.MIN_VALUE;
+
+  /**
+   * A part of a body, whose {@code bytes} are null if it was refused.
+   *
+   * @param chunkBytes what it holds of {@link #bodyReservation}, as a part of the first chunk
+   */
+  record BodyPart(byte @Nullable [] bytes, int chunkBytes, boolean isLast) {}
 
   /** Precedes the decoder, and reserves what that holds of an incomplete head. */
   final class HeadCounter extends ChannelInboundHandlerAdapter {
@@ -78,6 +88,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   final Channel channel;
   final @Nullable SSLEngine engine;
   final ConnectionMemory.Reservation reservation;
+  final ConnectionMemory.Reservation bodyReservation;
   private final HttpServer.Handler handler;
 
   /** Holds an {@link HttpRequest} and its {@link BodyPart}s, and at the end an IOException. */
@@ -88,16 +99,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The bytes that the handler has taken of the present request. */
   private volatile long takenBytes;
 
-  // Of the I/O thread: the input since the decoder's last output, and the size of the last head.
+  // Of the I/O thread: the input since the decoder's last output, and the last request's sizes.
   private long undecodedBytes;
   private long lastHeadBytes;
+  private long receivedBodyBytes;
+
+  /** Since when the handler has waited for the client's input, or for it to read a response. */
+  private volatile long waitStartNanos = System.nanoTime();
+
+  private volatile boolean isWriting;
 
   /** When the connection was accepted, or its last response was started. */
   long lastWriteNanos = System.nanoTime();
 
-  HttpConnection(Channel channel, @Nullable SSLEngine engine, HttpServer.Handler handler, ConnectionMemory memory) {
-    reservation = memory.createReservation(() -> close(new IOException("the connections exceed their share of the heap")));
-    var _ = channel.closeFuture().addListener(_ -> reservation.releaseBytes());
+  HttpConnection(Channel channel, @Nullable SSLEngine engine, HttpServer.Handler handler, ConnectionMemory memory, ConnectionMemory bodyMemory) {
+    Runnable closer = () -> close(new IOException("the connections exceed their share of the heap"));
+    reservation = memory.createReservation(this::getWaitNanos, closer);
+    bodyReservation = bodyMemory.createReservation(this::getWaitNanos, closer);
     this.channel = channel;
     this.engine = engine;
     this.handler = handler;
@@ -114,16 +132,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     undecodedBytes = 0;
     if (message instanceof HttpRequest request) {
       lastHeadBytes = getTextBytes(request);
+      receivedBodyBytes = 0;
       addInput(message);
     } else if (message.decoderResult().isFailure()) {
       input.add(new IOException(message.decoderResult().cause()));
     } else if (message instanceof HttpContent part) {
-      addInput(new BodyPart(ByteBufUtil.getBytes(part.content()), part instanceof LastHttpContent));
+      addInput(createPart(part));
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    reservation.releaseBytes();
+    bodyReservation.releaseBytes();
     input.add(new ClosedChannelException());
   }
 
@@ -135,7 +156,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Returns the next input. Closes the connection if that fails, or takes beyond the deadline. */
   <T> T takeInput(Class<T> type, long deadlineNanos) throws IOException {
     Object next;
-    reservation.beginWait();
+    if (input.isEmpty()) {
+      beginWait(false);
+    }
     try {
       long remainingNanos = deadlineNanos - System.nanoTime();
       next = remainingNanos < 0 ? null : input.poll(remainingNanos, TimeUnit.NANOSECONDS);
@@ -143,10 +166,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Thread.currentThread().interrupt();
       next = new InterruptedIOException();
     }
-    reservation.endWait();
+    endWait();
     if (type.isInstance(next)) {
       long sizeBytes = getSize(next);
-      reservation.addBytes(-sizeBytes);
+      reservation.addBytes(-getConnectionBytes(next));
       takenBytes = next instanceof HttpRequest ? 0 : takenBytes + sizeBytes;
       long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
       // Every pause is followed by this condition, at the latest when the queue is empty.
@@ -165,10 +188,44 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     throw failure;
   }
 
+  void beginWait(boolean isForWrite) {
+    isWriting = isForWrite;
+    waitStartNanos = System.nanoTime();
+  }
+
+  void endWait() {
+    waitStartNanos = NOT_WAITING;
+  }
+
+  private long getWaitNanos() {
+    long startNanos = waitStartNanos;
+    return startNanos == NOT_WAITING ? 0 : System.nanoTime() - startNanos;
+  }
+
+  /** Until a handler has the first chunk of a body, none of its pools can count or refuse it. */
+  private BodyPart createPart(HttpContent content) {
+    int length = content.content().readableBytes();
+    boolean isInFirstChunk = receivedBodyBytes < HttpExchange.FIRST_CHUNK_BYTES;
+    receivedBodyBytes += length;
+    // The handler's buffer doubles.
+    int chunkBytes = isInFirstChunk && receivedBodyBytes > EXEMPT_BODY_BYTES ? 2 * length : 0;
+    boolean isLast = content instanceof LastHttpContent;
+    return bodyReservation.tryAddBytes(chunkBytes)
+        ? new BodyPart(ByteBufUtil.getBytes(content.content()), chunkBytes, isLast)
+        : new BodyPart(null, 0, isLast);
+  }
+
+  private static long getConnectionBytes(Object queued) {
+    return queued instanceof BodyPart part && part.chunkBytes > 0 ? OBJECT_BYTES : getSize(queued);
+  }
+
   private void addInput(Object next) {
-    long sizeBytes = getSize(next);
-    reservation.addBytes(sizeBytes);
-    queuedBytes.addAndGet(sizeBytes);
+    if (!isWriting) {
+      // The handler's thread may not run for a while.
+      endWait();
+    }
+    reservation.addBytes(getConnectionBytes(next));
+    queuedBytes.addAndGet(getSize(next));
     input.add(next);
     updateReading();
   }
@@ -181,7 +238,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static long getSize(Object queued) {
     if (queued instanceof BodyPart part) {
-      return (long) OBJECT_BYTES + part.bytes.length;
+      return (long) OBJECT_BYTES + (part.bytes == null ? 0 : part.bytes.length);
     }
     HttpRequest request = (HttpRequest) queued;
     return OBJECT_BYTES * (1L + request.headers().size()) + getTextBytes(request);
@@ -222,7 +279,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       exchange.sendText(400, "text/plain", violation + "\n");
     }
-    exchange.setBufferedBytes(0);
+    exchange.releaseFirstChunk();
+    exchange.setResponseBytes(0);
     reservation.addBytes(-headBytes);
     return exchange.keepsConnection();
   }

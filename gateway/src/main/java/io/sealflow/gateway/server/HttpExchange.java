@@ -33,6 +33,14 @@ public final class HttpExchange {
   /** A transfer of a body that has not advanced for this long ends its connection. */
   public static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
+  /** The start of a body, which the server counts until {@link #releaseFirstChunk}. */
+  public static final int FIRST_CHUNK_BYTES = 64 << 10;
+
+  /** The server had no heap for a body's first chunk. The request can still be answered. */
+  public static final class BodyRefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final int WRITE_BYTES = 256 << 10;
 
   /** The channel's high water mark bounds the unsent responses of up to this size. */
@@ -45,7 +53,8 @@ public final class HttpExchange {
   private @Nullable URI uri;
   private boolean hasBodyEnded;
   private long deadlineNanos;
-  private long bufferedBytes;
+  private long chunkBytes;
+  private long responseBytes;
   private BooleanSupplier mayExtendDeadline = () -> true;
   private BooleanSupplier mayAbortResponse = () -> true;
 
@@ -102,23 +111,34 @@ public final class HttpExchange {
   }
 
   /**
-   * Declares the heap that the handler holds for this exchange, and that no pool of its own counts.
-   * If the connections hold too much, this may close the connection.
+   * Declares the heap of a response that no pool of the handler counts. If the connections hold too
+   * much, this may close the connection.
    */
-  public void setBufferedBytes(long byteCount) {
-    connection.reservation.addBytes(byteCount - bufferedBytes);
-    bufferedBytes = byteCount;
+  public void setResponseBytes(long byteCount) {
+    connection.reservation.addBytes(byteCount - responseBytes);
+    responseBytes = byteCount;
   }
 
-  /** Returns the next bytes of the request's body, or null at its end. */
+  /** Declares that the handler has dropped the parts that it has read, or counts them itself. */
+  public void releaseFirstChunk() {
+    connection.bodyReservation.addBytes(-chunkBytes);
+    chunkBytes = 0;
+  }
+
+  /**
+   * Returns the next bytes of the request's body, or null at its end.
+   *
+   * @throws BodyRefusedException only within the first {@link #FIRST_CHUNK_BYTES}
+   */
   public byte @Nullable [] readBodyPart() throws IOException {
     if (hasBodyEnded) {
       return null;
     }
-    BodyPart part = connection.takeInput(BodyPart.class, deadlineNanos);
-    recordProgress();
-    hasBodyEnded = part.isLast();
-    return part.bytes();
+    byte[] bytes = takeBodyPart().bytes();
+    if (bytes == null) {
+      throw new BodyRefusedException();
+    }
+    return bytes;
   }
 
   public void setResponseHeader(String name, String value) {
@@ -127,15 +147,17 @@ public final class HttpExchange {
 
   public void sendText(int status, String contentType, String text) throws IOException {
     byte[] body = text.getBytes(UTF_8);
-    setBufferedBytes((long) text.length() + body.length);
+    setResponseBytes((long) text.length() + body.length);
     sendResponse(status, contentType, body);
   }
 
   public void sendResponse(int status, String contentType, byte[] body) throws IOException {
     restartDeadline();
+    releaseFirstChunk();
     while (!hasBodyEnded) {
       // Closing a connection with unread input resets it, and the client would lose the response.
-      var _ = readBodyPart();
+      var _ = takeBodyPart();
+      releaseFirstChunk();
     }
     response.setStatus(HttpResponseStatus.valueOf(status));
     setResponseHeader("Date", DateFormatter.format(Date.from(Instant.now())));
@@ -185,17 +207,25 @@ public final class HttpExchange {
     return request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
   }
 
+  private BodyPart takeBodyPart() throws IOException {
+    BodyPart part = connection.takeInput(BodyPart.class, deadlineNanos);
+    recordProgress();
+    hasBodyEnded = part.isLast();
+    chunkBytes += part.chunkBytes();
+    return part;
+  }
+
   private void writePart(Object part) throws IOException {
     ChannelFuture write = connection.channel.writeAndFlush(part);
     boolean isDone;
-    connection.reservation.beginWait();
+    connection.beginWait(true);
     do {
       isDone = write.awaitUninterruptibly(TRANSFER_TIMEOUT.dividedBy(10).toMillis());
       if (System.nanoTime() - deadlineNanos > 0 && mayAbortResponse.getAsBoolean()) {
         throw new SocketTimeoutException("the client does not read the response");
       }
     } while (!isDone);
-    connection.reservation.endWait();
+    connection.endWait();
     if (!write.isSuccess()) {
       throw new IOException(write.cause());
     }

@@ -25,7 +25,7 @@ public final class HttpServer implements AutoCloseable {
   /** These threads encrypt and parse; each starts with its first connection. */
   private static final int MAX_IO_THREAD_COUNT = 4;
 
-  /** All connections together may hold this fraction of the heap. */
+  /** All connections together may hold this fraction of the heap, and first chunks half as much. */
   private static final int HEAP_DIVISOR = 4;
 
   static final int MAX_HEADER_BYTES = 64 << 10;
@@ -58,6 +58,8 @@ public final class HttpServer implements AutoCloseable {
       InetSocketAddress address, @Nullable SSLContext tls, Handler handler, long capacityBytes)
       throws IOException {
     ConnectionMemory memory = new ConnectionMemory(capacityBytes);
+    // Separate, so that a burst of bodies closes no idle connection.
+    ConnectionMemory bodyMemory = new ConnectionMemory(capacityBytes / 2);
     int threadCount = Math.min(MAX_IO_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     group =
         new MultiThreadIoEventLoopGroup(
@@ -70,7 +72,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    startConnection(channel, tls, handler, memory);
+                    startConnection(channel, tls, handler, memory, bodyMemory);
                   }
                 })
             .bind(address)
@@ -91,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
     var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static void startConnection(Channel channel, @Nullable SSLContext tls, Handler handler, ConnectionMemory memory) {
+  private static void startConnection(Channel channel, @Nullable SSLContext tls, Handler handler, ConnectionMemory memory, ConnectionMemory bodyMemory) {
     SSLEngine engine = tls == null ? null : tls.createSSLEngine();
     if (engine != null) {
       engine.setUseClientMode(false);
@@ -103,7 +105,7 @@ public final class HttpServer implements AutoCloseable {
       encryption.setHandshakeTimeoutMillis(0);
       channel.pipeline().addLast(encryption);
     }
-    HttpConnection connection = new HttpConnection(channel, engine, handler, memory);
+    HttpConnection connection = new HttpConnection(channel, engine, handler, memory, bodyMemory);
     channel
         .pipeline()
         .addLast(

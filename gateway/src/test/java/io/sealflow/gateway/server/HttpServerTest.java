@@ -228,6 +228,33 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void refusesBodiesBeyondItsCapacityAndKeepsTheirConnections() throws IOException {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    HttpServer.Handler handler =
+        exchange -> {
+          try {
+            int length = readBody(exchange).length;
+            release.join();
+            exchange.sendText(200, "text/plain", "length " + length);
+          } catch (HttpExchange.BodyRefusedException _) {
+            release.complete(null);
+            exchange.sendText(503, "text/plain", "refused");
+          }
+        };
+    String request = "POST / HTTP/1.0\r\nContent-Length: 60000\r\n\r\n" + "x".repeat(60_000);
+    try (HttpServer server = startSmallServer(handler)) {
+      List<Socket> sockets = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        sockets.add(sendText(server, request));
+      }
+
+      for (Socket socket : sockets) {
+        assertThat(readUntilClosed(socket)).containsAnyOf("length 60000", "refused");
+      }
+    }
+  }
+
   /** Discards input, and waits briefly for more. */
   private static boolean isClosed(Socket socket) throws IOException {
     socket.setSoTimeout(50);
