@@ -59,6 +59,18 @@ A consumer's window on a new stream starts at 256 KiB and grows by the bytes tha
 
 **Failed attempts.** With the full first window, the one failover on a slow link downloaded a 2 MB sink twice (4.07 MB). Limiting only the stream's share of the window changed nothing, because a stream borrows up to 2 MiB.
 
-**Cost.** A consumer whose own link is slow discards one window each time that the link becomes saturated. A new stream needs up to four more round trips to reach its full window. If two replicas are slow, a consumer can stay on one of them although the third is fast.
+**Cost.** A consumer whose own link is slow discards one window each time that the link becomes saturated. A new stream needs up to four more round trips to reach its full window.
 
 **Test.** `SlowConsumerLinkTest.leavesEachSlowReplicaWhileTheOthersAreFast`. Without the fix, a burst took 25 to 200 s; the limit is 4 s.
+
+## Two slow replicas
+
+A model-run review of that fix found that a second slow server counted as proof of a slow link. In the simulator, a burst then took 26 to 217 s although the third replica was fast.
+
+**Fix.** While exactly two servers have been slow, the logs of a slow transfer move to a third replica that has reported their next entries. That trial is repeated only after the target has delivered entries quickly, so a slow link or a silent target causes one more failover and no livelock.
+
+Merely raising the detector's count to three was rejected: the choice of a server prefers the first replica, so the consumer would alternate between the two slow ones.
+
+**Cost.** A consumer whose own link is slow discards up to one more window.
+
+**Test.** `SlowConsumerLinkTest.findsTheOnlyFastReplica` failed without the fix. It was not run on real processes.

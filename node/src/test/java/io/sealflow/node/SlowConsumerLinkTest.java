@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +75,37 @@ class SlowConsumerLinkTest {
       }
       simulation.getNetwork().setBandwidth(node.getAddress(), process.getAddress(), Long.MAX_VALUE);
       simulation.runFor(Duration.ofSeconds(2));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "16000, 0", "16000, 600"})
+  void findsTheOnlyFastReplica(long bytesPerSecond, int stallMillis) {
+    simulation.getNetwork().setTransferStall(Duration.ofMillis(stallMillis));
+    SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
+    int recordCount = 50_000;
+    List<SimulatedNode> workers = simulation.getNodes().stream().filter(node -> node.getSpec().roles().contains(NodeRole.WORKER)).toList();
+    for (int fastIndex = 0; fastIndex < workers.size(); fastIndex++) {
+      for (int index = 0; index < workers.size(); index++) {
+        simulation
+            .getNetwork()
+            .setBandwidth(
+                workers.get(index).getAddress(),
+                process.getAddress(),
+                index == fastIndex ? Long.MAX_VALUE : bytesPerSecond);
+      }
+      for (int burstIndex = 0; burstIndex < 3; burstIndex++) {
+        long startNanos = simulation.getElapsedNanos();
+        pipeline.produceRecords(producer, recordCount);
+
+        assertThat(pipeline.readIds(consumer, ids -> ids.size() >= recordCount))
+            .hasSize(recordCount);
+        assertThat(Duration.ofNanos(simulation.getElapsedNanos() - startNanos))
+            .as("burst %d with the fast replica %d", burstIndex, fastIndex)
+            .isLessThan(Duration.ofSeconds(8));
+      }
+      // The abandoned windows leave the slow links.
+      simulation.runFor(Duration.ofMinutes(10));
     }
   }
 

@@ -302,6 +302,26 @@ final class LogRoutes {
     return hasStall;
   }
 
+  /**
+   * Moves the logs of {@code serverId} to one replica that {@code isEligible}, as far as that has
+   * reported their next entries. Returns that replica, or null if no log has moved.
+   */
+  @Nullable Integer moveLogs(int serverId, IntPredicate isEligible) {
+    Integer targetId = null;
+    for (Route route : routes) {
+      for (int index = 0; index < route.replicas.size(); index++) {
+        int nodeId = route.replicas.get(index);
+        if (route.server.contains(serverId)
+            && route.latestOffsets[index] > route.offset
+            && (targetId == null ? isEligible.test(nodeId) : targetId == nodeId)) {
+          targetId = nodeId;
+          route.server = List.of(nodeId);
+        }
+      }
+    }
+    return targetId;
+  }
+
   Map<Integer, Positions> getPositionsByServer() {
     return groupPositions(route -> route.server);
   }

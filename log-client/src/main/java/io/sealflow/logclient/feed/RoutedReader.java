@@ -316,6 +316,7 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     backoff.countTick();
     if (policy.detectsStalls()) {
       linkDetector.countTick(streamsByNode);
+      tryThirdReplica();
     }
     routes.getAvoidedServers().countTick();
     int roundTicks = client.getRoundTicks();
@@ -325,6 +326,25 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
             && routes.excludeStalledServers(!hasChunk(), roundTicks, this::isChunkExpected);
     if (hasMovedLog || hasStall) {
       updateStreams(Review.MARKED);
+    }
+  }
+
+  /** Two slow servers look like a slow link, which only a transfer from a third one can refute. */
+  private void tryThirdReplica() {
+    if (isClosed || !closedStreams.isEmpty()) {
+      return;
+    }
+    for (Map.Entry<Integer, ReaderStream> entry : streamsByNode.entrySet()) {
+      Integer targetId =
+          entry.getValue().isTransferSlow()
+              ? routes.moveLogs(
+                  entry.getKey(), nodeId -> linkDetector.allowsTrial(nodeId) && isResponsive(nodeId))
+              : null;
+      if (targetId != null) {
+        linkDetector.recordTrial(targetId);
+        replaceStreams();
+        return;
+      }
     }
   }
 
@@ -395,9 +415,12 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
     }
     routes.addNewLogs(this::hasChunk);
     boolean hasChanged = routes.chooseServers(review, this::isResponsive, this::isChunkExpected);
-    if (!hasChanged && streamsByNode.size() == openStreams.size()) {
-      return;
+    if (hasChanged || streamsByNode.size() != openStreams.size()) {
+      replaceStreams();
     }
+  }
+
+  private void replaceStreams() {
     Map<Integer, Positions> positionsByNode = routes.getPositionsByServer();
     if (routes.hasUnreadEntries()
         && streamsByNode.entrySet().stream()
