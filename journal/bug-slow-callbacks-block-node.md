@@ -24,3 +24,12 @@ An independent model-run test of that fix sent two records 25 hours apart to a c
 The slice now also ends between those timers. The record then counts as not applied, and fires the remaining ones when it is applied again, before any other row. Its partition's timer is the only progress to keep.
 
 `SlowCallbackTest.workersStayLiveWhileOneRecordFiresManyTimers` failed without the fix. The engine's tests of timers also passed once with a slice for each callback.
+
+## Slow callbacks counted as a stall
+
+A lead of that test: `consume` exited with 3 while callbacks were slow. The simulator confirmed it for the modes ARRIVAL and ORDER, where no offset advances until a chunk or a cut is complete, and only the slices of a step were reported.
+
+A replica now also counts each incomplete slice of queued rows, which the alarm of a stalled shard sees too. `BacklogCheck` accepts those slices while the replicas take no further input.
+Accepting them only before the required offsets failed in the mode ORDER, whose offsets advance before the callbacks run. Accepting all would hide replicas that read on and can commit nothing.
+
+`SlowCallbackTest.slowCallbacksCountAsProgress` failed without the fix.

@@ -16,6 +16,7 @@ import io.sealflow.protocol.topology.Stage;
 import io.sealflow.protocol.topology.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,8 @@ final class BacklogCheck {
   private int stageCount = -1;
   private long lastProgress = -1;
   private long lastProgressNanos;
+  private long lastPositionSum;
+  private long lastSliceCount;
 
   /** A null {@code sink} stands for all sinks. */
   BacklogCheck(
@@ -174,7 +177,7 @@ final class BacklogCheck {
   private void checkProgress(List<ShardStatus> replicas, String reason) {
     long progress = replicas.stream().mapToLong(this::measureProgress).sum();
     long nowNanos = loop.getMonotonicNanos();
-    if (progress != lastProgress) {
+    if (recordSlices(replicas) || progress != lastProgress) {
       lastProgress = progress;
       lastProgressNanos = nowNanos;
     } else if (nowNanos - lastProgressNanos > stallTimeout.toNanos()) {
@@ -183,6 +186,27 @@ final class BacklogCheck {
           "the pipeline has made no progress for %d ms: %s"
               .formatted(stallTimeout.toMillis(), reason));
     }
+  }
+
+  /**
+   * Returns whether {@code replicas} have worked since the last round without taking further input
+   * or steps. Slow callbacks do so, and may precede the required output.
+   */
+  private boolean recordSlices(List<ShardStatus> replicas) {
+    long positionSum = 0;
+    long sliceCount = 0;
+    for (ShardStatus replica : replicas) {
+      positionSum +=
+          replica.appliedStep()
+              + replica.inputs().stream()
+                  .flatMapToLong(each -> Arrays.stream(each.offsets()))
+                  .sum();
+      sliceCount += replica.stepSliceCount();
+    }
+    boolean hasWorked = positionSum == lastPositionSum && sliceCount > lastSliceCount;
+    lastPositionSum = positionSum;
+    lastSliceCount = sliceCount;
+    return hasWorked;
   }
 
   /** Ignores later input, which a replica that can commit nothing may go on reading. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealflow.protocol.control.ReshardingMessages.StartResharding;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
 import io.sealflow.protocol.control.SubscriptionRequests.GetSubscription;
+import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.Resharding;
@@ -21,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.sealflow.protocol.env.NodeSpec;
 
 /** The leader refuses shards and subscriptions that the smallest heap could not hold. */
 class HeapLimitsTest {

@@ -193,6 +193,21 @@ class SlowCallbackTest extends PoisonFixture {
     assertThat(getAlarms()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ARRIVAL", "SEAL", "ORDER"})
+  void slowCallbacksCountAsProgress(SlowCallback slowCallback) {
+    callback = slowCallback;
+    startProducer(Placement.NONE, 1);
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.range(0, RECORD_COUNT).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()).thenCompose(_ -> producer.seal(HOUR)));
+
+    var ends = admin.waitUntilProcessed("subject.out", Duration.ofSeconds(5));
+    simulation.runUntil(ends::isDone, Duration.ofMinutes(2));
+
+    assertThat(ends).isCompleted();
+  }
+
   private void assertNodesStayLive() {
     for (int second = 0; second < 60; second++) {
       simulation.runFor(Duration.ofSeconds(1));

@@ -84,7 +84,10 @@ class SlowConsumerLinkTest {
     simulation.getNetwork().setTransferStall(Duration.ofMillis(stallMillis));
     SinkConsumer consumer = pipeline.waitFor(client.openConsumer(CONSUMER));
     int recordCount = 50_000;
-    List<SimulatedNode> workers = simulation.getNodes().stream().filter(node -> node.getSpec().roles().contains(NodeRole.WORKER)).toList();
+    List<SimulatedNode> workers =
+        simulation.getNodes().stream()
+            .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+            .toList();
     for (int fastIndex = 0; fastIndex < workers.size(); fastIndex++) {
       for (int index = 0; index < workers.size(); index++) {
         simulation

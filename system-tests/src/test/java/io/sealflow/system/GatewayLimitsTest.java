@@ -4,8 +4,8 @@ import static io.sealflow.system.Conditions.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -38,9 +38,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import javax.net.ssl.SSLContext;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -49,10 +46,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway with little memory, under large records, stalled clients and a changing cluster. */
 class GatewayLimitsTest {
@@ -225,14 +225,17 @@ class GatewayLimitsTest {
 
   @Test
   void survivesConnectionsWhoseLongRequestLinesExceedItsHeap() throws Exception {
-    byte[] request = ("GET /none?cursor=" + "a".repeat(380_000) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8);
+    byte[] request =
+        ("GET /none?cursor=" + "a".repeat(380_000) + " HTTP/1.1\r\n\r\n").getBytes(UTF_8);
     for (int index = 0; index < 1500; index++) {
       // The gateway may close the connection.
-      var _ = catchIOException(() -> {
-        Socket socket = openSocket(adminFile);
-        socket.getOutputStream().write(request);
-        readStatusLine(socket);
-      });
+      var _ =
+          catchIOException(
+              () -> {
+                Socket socket = openSocket(adminFile);
+                socket.getOutputStream().write(request);
+                readStatusLine(socket);
+              });
     }
 
     pipeline.cluster.checkRunning();
@@ -487,7 +490,8 @@ class GatewayLimitsTest {
       contexts.put(credentialFile, Credential.read(credentialFile).createJdkContext());
     }
     Socket socket =
-        contexts.get(credentialFile)
+        contexts
+            .get(credentialFile)
             .getSocketFactory()
             .createSocket("127.0.0.1", gateway.httpPort());
     sockets.add(socket);

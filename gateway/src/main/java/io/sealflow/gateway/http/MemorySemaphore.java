@@ -49,7 +49,9 @@ final class MemorySemaphore {
     return units.tryAcquire(count) ? new Reservation(count) : null;
   }
 
-  /** Queues a request that has another way to proceed. Not to be mixed with {@link #reserveBytes}. */
+  /**
+   * Queues a request that has another way to proceed. Not to be mixed with {@link #reserveBytes}.
+   */
   Waiter addWaiter() {
     return new Waiter();
   }
@@ -75,7 +77,9 @@ final class MemorySemaphore {
       waitStartNanos.add(startNanos);
     }
 
-    /** Returns null after {@code timeout} if the bytes are not free, or an earlier request waits. */
+    /**
+     * Returns null after {@code timeout} if the bytes are not free, or an earlier request waits.
+     */
     @Nullable Reservation tryReserveBytes(long byteCount, Duration timeout)
         throws InterruptedException {
       if (!startNanos.equals(waitStartNanos.peek())) {

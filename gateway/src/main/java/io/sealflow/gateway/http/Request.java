@@ -204,7 +204,9 @@ final class Request {
   /** Reads the rest of the body into {@code memory}, up to one byte beyond the limit. */
   void receiveBody(UploadMemory memory) throws IOException, InterruptedException {
     String declared =
-        exchange.getHeader("Transfer-Encoding") == null ? exchange.getHeader("Content-Length") : null;
+        exchange.getHeader("Transfer-Encoding") == null
+            ? exchange.getHeader("Content-Length")
+            : null;
     int maxCapacity =
         1
             + Math.clamp(

@@ -4,8 +4,9 @@ import io.sealflow.gateway.server.HttpExchange;
 
 /**
  * Bounds the heap that requests hold before any other pool counts it: their thread, their head and
- * the first chunk of their body. A queue would hold the same, so further requests get 503.
- * A request is admitted only after that chunk has arrived, so a client that stalls before takes nothing.
+ * the first chunk of their body. A queue would hold the same, so further requests get 503. A
+ * request is admitted only after that chunk has arrived, so a client that stalls before takes
+ * nothing.
  */
 final class RequestAdmission {
   /** With this, one kind of request takes at most half of the connections that the server holds. */
@@ -29,11 +30,10 @@ final class RequestAdmission {
   }
 
   /** Returns the reservation for {@code exchange}, or throws an {@link HttpFailure}. */
-  MemorySemaphore.Reservation admitRequest(HttpExchange exchange, Request request, boolean isLookup) {
+  MemorySemaphore.Reservation admitRequest(
+      HttpExchange exchange, Request request, boolean isLookup) {
     long byteCount =
-        FIXED_BYTES
-            + 2L * exchange.getUri().toString().length()
-            + request.getBufferBytes();
+        FIXED_BYTES + 2L * exchange.getUri().toString().length() + request.getBufferBytes();
     MemorySemaphore.Reservation reservation =
         (isLookup ? lookups : selectPool(exchange, request)).tryReserveBytes(byteCount);
     if (reservation == null) {

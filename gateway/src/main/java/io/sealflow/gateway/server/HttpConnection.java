@@ -112,8 +112,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** When the connection was accepted, or its last response was started. */
   long lastWriteNanos = System.nanoTime();
 
-  HttpConnection(Channel channel, @Nullable SSLEngine engine, HttpServer.Handler handler, ConnectionMemory memory, ConnectionMemory bodyMemory) {
-    Runnable closer = () -> close(new IOException("the connections exceed their share of the heap"));
+  HttpConnection(
+      Channel channel,
+      @Nullable SSLEngine engine,
+      HttpServer.Handler handler,
+      ConnectionMemory memory,
+      ConnectionMemory bodyMemory) {
+    Runnable closer =
+        () -> close(new IOException("the connections exceed their share of the heap"));
     reservation = memory.createReservation(this::getWaitNanos, closer);
     bodyReservation = bodyMemory.createReservation(this::getWaitNanos, closer);
     this.channel = channel;

@@ -93,7 +93,12 @@ public final class HttpServer implements AutoCloseable {
     var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static void startConnection(Channel channel, @Nullable SSLContext tls, Handler handler, ConnectionMemory memory, ConnectionMemory bodyMemory) {
+  private static void startConnection(
+      Channel channel,
+      @Nullable SSLContext tls,
+      Handler handler,
+      ConnectionMemory memory,
+      ConnectionMemory bodyMemory) {
     SSLEngine engine = tls == null ? null : tls.createSSLEngine();
     if (engine != null) {
       engine.setUseClientMode(false);
@@ -109,6 +114,9 @@ public final class HttpServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            connection.new HeadCounter(), new HttpServerCodec(DECODER_LIMITS), new HttpServerExpectContinueHandler(), connection);
+            connection.new HeadCounter(),
+            new HttpServerCodec(DECODER_LIMITS),
+            new HttpServerExpectContinueHandler(),
+            connection);
   }
 }

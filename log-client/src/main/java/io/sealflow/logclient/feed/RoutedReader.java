@@ -338,7 +338,8 @@ final class RoutedReader implements FeedReader, SlowServerDetector.Reader {
       Integer targetId =
           entry.getValue().isTransferSlow()
               ? routes.moveLogs(
-                  entry.getKey(), nodeId -> linkDetector.allowsTrial(nodeId) && isResponsive(nodeId))
+                  entry.getKey(),
+                  nodeId -> linkDetector.allowsTrial(nodeId) && isResponsive(nodeId))
               : null;
       if (targetId != null) {
         linkDetector.recordTrial(targetId);

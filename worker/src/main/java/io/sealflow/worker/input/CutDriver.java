@@ -111,14 +111,14 @@ public final class CutDriver implements InputDriver {
     if (!(cuts.peek() instanceof LogEntry.Cut cut) || !dependencies.verifyCut(cut)) {
       return false;
     }
-    if (!engine.applyQueuedRows()) {
+    if (!steps.countSlice(engine.applyQueuedRows())) {
       return true;
     }
     if (inputIndex < cut.inputs().size()) {
       return processRows(cut.inputs().get(inputIndex));
     }
     if (!isFlushed) {
-      isFlushed = engine.continueFlush();
+      isFlushed = steps.countSlice(engine.continueFlush());
       isStarted = true;
       if (!isFlushed) {
         return true;

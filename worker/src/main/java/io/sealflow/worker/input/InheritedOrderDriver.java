@@ -57,7 +57,7 @@ public final class InheritedOrderDriver implements InputDriver {
       isFlushing = true;
     }
     if (isFlushing) {
-      isFlushing = !engine.continueFlush();
+      isFlushing = !steps.countSlice(engine.continueFlush());
       if (isFlushing) {
         return true;
       }

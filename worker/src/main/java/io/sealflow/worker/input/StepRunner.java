@@ -39,6 +39,15 @@ public final class StepRunner {
     return sliceCount;
   }
 
+  /**
+   * Returns {@code isComplete}, the result of a slice of queued rows. An incomplete one counts as
+   * progress, because slow callbacks can take minutes before an offset advances.
+   */
+  boolean countSlice(boolean isComplete) {
+    sliceCount += isComplete ? 0 : 1;
+    return isComplete;
+  }
+
   public void continueStep() {
     sliceCount++;
     if (engine.continueStep()) {

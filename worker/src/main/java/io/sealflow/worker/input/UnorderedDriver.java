@@ -500,12 +500,13 @@ public final class UnorderedDriver implements InputDriver {
   }
 
   private void continueAcceptedRows(Supplier<Frontier> start) {
-    boolean isComplete = isSealed ? engine.applyQueuedRows() : engine.continueFlush();
+    boolean isComplete =
+        steps.countSlice(isSealed ? engine.applyQueuedRows() : engine.continueFlush());
     queuedRowsStart = isComplete ? null : start.get();
   }
 
   private void continueChunk(OpenChunk chunk) {
-    if (chunk.rows.applySlices(engine, emittedRowCount)) {
+    if (steps.countSlice(chunk.rows.applySlices(engine, emittedRowCount))) {
       openChunk = null;
     }
   }
