@@ -10,6 +10,6 @@
 
 **Cost.** A skip within those two minutes no longer lets the resharding continue. The command must be repeated.
 
-**Remains.** A replacement that meets a poison record still waits for its `--timeout`.
+**Replacements** had the same fault, and paused all outputs until their `--timeout`. They repeat the check while they wait. That includes the automatic switch of rules.
 
-**Test.** `PoisonChangeTest.reshardingThatMeetsAPoisonRecordIsCancelledWithItsAlarm`.
+**Test.** `PoisonChangeTest.changeThatMeetsAPoisonRecordIsCancelledWithItsAlarm`.

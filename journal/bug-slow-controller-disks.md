@@ -29,3 +29,8 @@ No limit can tell a slow fsync from one that never returns. Without one, a leade
 `RatisRecoveryTest.knownBugSyncsOfMoreThanFiveSecondsEndTheLeadership` is the expected failure. It runs real Ratis servers, because the simulated ones have no fsync.
 
 **Test.** `RatisRecoveryTest.theLeaderIsKeptWhenSyncsSuddenlyTakeThreeSeconds`.
+
+## Slow catching up after a leader's death
+
+An independent, model-run test saw seals catch up slowly when every fsync took 2 s and the leader was killed. The seal steps are not the cause in the simulator:
+with commits of 2 s and no leader for 20 s, the lag was back at 4 s within 8 s. The election and the admission of the restarted controller were not measured.

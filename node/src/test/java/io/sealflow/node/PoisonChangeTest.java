@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Poison records across reshardings and switches of rules. */
@@ -36,26 +37,27 @@ class PoisonChangeTest extends PoisonFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NONE", "SEAL"})
-  void reshardingThatMeetsAPoisonRecordIsCancelledWithItsAlarm(Placement placement) {
+  @CsvSource({"NONE,1", "SEAL,1", "NONE,2", "SEAL,2"})
+  void changeThatMeetsAPoisonRecordIsCancelledWithItsAlarm(Placement placement, int release) {
     options = Map.of("shards", "1");
     startProducer(placement, 1);
     sendHour(0);
     options = Map.of("shards", "2");
-    CheckedChange checked = checkChange(placement, 1);
+    CheckedChange checked = checkChange(placement, release);
     REMAINING_FAILURES.set(Integer.MAX_VALUE);
     var _ = producer.send(List.of(HOUR, POISON_ID));
     var _ = producer.seal(2 * HOUR);
     simulation.runUntil(() -> REMAINING_FAILURES.get() < Integer.MAX_VALUE, Duration.ofSeconds(10));
 
-    var resharding =
+    // The same release makes the change a resharding, and another a replacement.
+    var change =
         new ReplacementClient(client).replace(checked.change(), ReplacementClient.DEFAULT_TIMEOUT);
     simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(resharding).isCompletedExceptionally();
-    assertThat(resharding.exceptionNow()).hasMessageContainingAll("cancelled", "skip-record");
+    assertThat(change).isCompletedExceptionally();
+    assertThat(change.exceptionNow()).hasMessageContainingAll("cancelled", "skip-record");
     skipRecord();
-    replacePipeline(placement, 1);
+    replacePipeline(placement, release);
     assertThat(readColumn("subject.out", "id")).hasSize(10);
   }
 

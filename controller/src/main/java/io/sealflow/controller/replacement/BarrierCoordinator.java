@@ -142,7 +142,15 @@ public final class BarrierCoordinator {
           case CHECKPOINTING -> advanceCheckpoints(replacement, transaction);
           case ACTIVATED, CANCELLED -> null;
         };
-    if (awaited != null && isOverdue(replacement)) {
+    // An empty transaction means that the phase is still waiting.
+    String refusal =
+        transaction.isEmpty()
+            ? StoppedShards.findReplacementRefusal(
+                metadata, shardReports, replacement.abandonedStages())
+            : null;
+    if (refusal != null) {
+      cancelReplacement(replacement, refusal, transaction);
+    } else if (awaited != null && isOverdue(replacement)) {
       cancelReplacement(
           replacement,
           "%s within %d ms".formatted(awaited, getTimeout(replacement).toMillis()),

@@ -275,12 +275,7 @@ public final class ReplacementService {
 
   /** A stopped shard cannot reach a barrier, so the other outputs would pause in vain. */
   private void requireRunningShards(List<Integer> abandonedStages) {
-    String refusal =
-        StoppedShards.findRefusal(
-            shardReports,
-            stage ->
-                metadata.getVersions().getActive().stages().contains(stage)
-                    && !abandonedStages.contains(stage));
+    String refusal = StoppedShards.findReplacementRefusal(metadata, shardReports, abandonedStages);
     if (refusal != null) {
       throw new ControlException(Code.CONFLICT, refusal);
     }

@@ -2,6 +2,7 @@ package io.sealflow.controller.replacement;
 
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.metadata.ClusterMetadata;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,16 @@ import org.jspecify.annotations.Nullable;
 /** Finds the shards that cannot reach a barrier, because two of their replicas have an alarm. */
 final class StoppedShards {
   private StoppedShards() {}
+
+  /** Checks the stages of the active version, except {@code abandonedStages}. */
+  static @Nullable String findReplacementRefusal(
+      ClusterMetadata metadata, ShardReports shardReports, List<Integer> abandonedStages) {
+    return findRefusal(
+        shardReports,
+        stage ->
+            metadata.getVersions().getActive().stages().contains(stage)
+                && !abandonedStages.contains(stage));
+  }
 
   /** Returns the refusal for such a shard whose stage matches {@code isSwitchedStage}, or null. */
   static @Nullable String findRefusal(ShardReports shardReports, IntPredicate isSwitchedStage) {
