@@ -30,6 +30,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a consumer without a cursor starts, and when it has caught up. */
 class ConsumerBoundsTest {
+  enum DiskState {
+    KEPT,
+    EMPTY,
+    OLD
+  }
+
   private static final String EXPIRING =
       CopyPipeline.TEXT.replace("[events]", "[{stream: events, retention: 10s}]");
   private static final String NUMBERED =
@@ -122,11 +128,12 @@ class ConsumerBoundsTest {
   /** Node 3 lags, node 4 restarts, and the only other node with the entry is silent meanwhile. */
   @ParameterizedTest
   @CsvSource({
-    "false, false, 700", "false, false, 15000", "false, true, 700", "false, true, 15000",
-    "true,  false, 700", "true,  false, 15000", "true,  true, 700", "true,  true, 15000"
+    "false, KEPT,  700", "false, KEPT,  15000", "true, KEPT,  700", "true, KEPT,  15000",
+    "false, EMPTY, 700", "false, EMPTY, 15000", "true, EMPTY, 700", "true, EMPTY, 15000",
+    "false, OLD,   700", "false, OLD,   15000", "true, OLD,   700", "true, OLD,   15000"
   })
   void doesNotCatchUpAtTheEndOfALaggingAndARestartedReplica(
-      boolean isComputed, boolean losesDisk, long silenceMillis) {
+      boolean isComputed, DiskState diskState, long silenceMillis) {
     if (isComputed) {
       pipeline.replacePipeline(NUMBERED);
     }
@@ -137,6 +144,7 @@ class ConsumerBoundsTest {
     Cursor cursor = earlier.getCursor();
     pipeline.waitFor(client.openConsumer(options)).close();
     simulation.runFor(Duration.ofSeconds(1));
+    var oldDisk = simulation.getNode(4).getDisk().takeSnapshot();
     simulation
         .getNetwork()
         .setFilter((sender, receiver, _) -> reachesLaggingNode(sender, receiver));
@@ -151,8 +159,10 @@ class ConsumerBoundsTest {
                     && (receiver != process.getAddress() || !(message instanceof FeedMessages.Data))
                     && !(message instanceof LogMessages.Appends && sender < 0));
     simulation.getNode(4).crash();
-    if (losesDisk) {
+    if (diskState == DiskState.EMPTY) {
       simulation.getNode(4).getDisk().wipe();
+    } else if (diskState == DiskState.OLD) {
+      simulation.getNode(4).getDisk().restore(oldDisk);
     }
     simulation.getNode(4).restart();
     SinkConsumer consumer = pipeline.waitFor(client.openConsumer(options.withCursor(cursor)));

@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ConsumerOptions;
@@ -90,6 +91,86 @@ class RestoredLogEndTest {
     assertThat(readUntilCaughtUp(openConsumers(SINKS))).containsOnly(EVENT_COUNT);
   }
 
+  /** One voter of the delivered records is silent, and the other has lost them with its disk. */
+  @ParameterizedTest
+  @CsvSource({"1, true, 1", "2, true, 2", "3, false, 1", "4, false, 2"})
+  void consumerCatchesUpOnlyAfterRecordsThatNoAnsweringReplicaHeld(
+      int seed, boolean isDiskEmpty, int restoreCount) {
+    cluster = createSeparateNodes(seed);
+    Producer producer = deployAndOpenProducer(WIDE_PIPELINE);
+    cluster.waitFor(producer.send(List.of(7L, "first")));
+    cluster.waitFor(cluster.client.getAdminClient().waitUntilDrained(ArchivedCluster.TIMEOUT));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    List<Integer> workerIds = getWorkers().stream().map(node -> node.getSpec().id()).toList();
+    SimulatedNode restarted = getWorkers().get(1);
+    var oldDisk = restarted.getDisk().takeSnapshot();
+    cluster.store.setReachable(false);
+    dropInput(workerIds.subList(0, 1));
+    for (int index = 1; index < EVENT_COUNT; index++) {
+      cluster.waitFor(producer.send(List.of(7L, "later")));
+    }
+    cluster.simulation.runFor(Duration.ofMillis(500));
+    assertThat(readUntilCaughtUp(openConsumers(List.of("numbered")))).containsOnly(EVENT_COUNT);
+
+    dropInput(workerIds);
+    getWorkers().subList(1, 3).forEach(SimulatedNode::crash);
+    if (isDiskEmpty) {
+      restarted.getDisk().wipe();
+    } else {
+      restarted.getDisk().restore(oldDisk);
+    }
+    restarted.restart();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.store.setReachable(true);
+    for (int count = 0; count < restoreCount; count++) {
+      cluster.createBackup();
+      cluster.restoreNodes();
+    }
+    cluster.simulation.schedule(Duration.ofSeconds(15), () -> dropInput(List.of()));
+
+    assertThat(readUntilCaughtUp(openConsumers(List.of("numbered")))).containsOnly(EVENT_COUNT);
+  }
+
+  /** The first restore point bounds the delivered entries, and no replica has them at the second. */
+  @Test
+  void consumerCatchesUpOnlyAfterAllDeliveredRecordsAfterASecondRestore() {
+    cluster = createSeparateNodes(1);
+    Producer producer = deployAndOpenProducer(WIDE_PIPELINE);
+    cluster.waitFor(producer.send(List.of(7L, "first")));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.store.setReachable(false);
+    cluster.waitFor(producer.send(List.of(7L, "later")));
+    cluster.simulation.runFor(Duration.ofMillis(200));
+    assertThat(readUntilCaughtUp(openConsumers(List.of("numbered")))).containsOnly(2);
+    dropInput(getWorkers().stream().map(node -> node.getSpec().id()).toList());
+    getWorkers().forEach(SimulatedNode::restart);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.store.setReachable(true);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.createBackup();
+      cluster.restoreNodes();
+    }
+    cluster.simulation.schedule(Duration.ofSeconds(15), () -> dropInput(List.of()));
+
+    assertThat(readUntilCaughtUp(openConsumers(List.of("numbered")))).containsOnly(2);
+  }
+
+  private void dropInput(List<Integer> nodeIds) {
+    cluster
+        .simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(message instanceof FeedMessages.Data && nodeIds.contains(receiver)));
+  }
+
+  private List<SimulatedNode> getWorkers() {
+    return cluster.simulation.getNodes().stream()
+        .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
+        .toList();
+  }
+
   @Test
   void consumerOpensAtItsCursorAlthoughTheJournalIsFullBeforeIt() {
     cluster = createSeparateNodes(1);
@@ -131,9 +212,7 @@ class RestoredLogEndTest {
         .simulation
         .getNetwork()
         .setFilter((_, _, message) -> !(message instanceof FeedMessages.Data));
-    cluster.simulation.getNodes().stream()
-        .filter(node -> node.getSpec().roles().contains(NodeRole.WORKER))
-        .forEach(SimulatedNode::restart);
+    getWorkers().forEach(SimulatedNode::restart);
     cluster.simulation.runFor(Duration.ofSeconds(2));
     cluster.createBackup();
   }

@@ -110,7 +110,8 @@ final class ArchiveBuilder {
             List.of(),
             IntStream.range(0, increments.size())
                 .mapToObj(source -> writeHistory(source, maxMissingTimeMillis))
-                .toList());
+                .toList(),
+            List.of());
     archive.writeRecord(point.getKey(), RestorePoint.class, point).join();
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.worker;
 
+import java.util.OptionalLong;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.archive.Archive;
@@ -182,6 +183,11 @@ public final class WorkerRole implements CommittedLogs, WorkerStatusSource {
   @Override
   public boolean isUpToDate(LogId log) {
     return resources.computedLogs().isUpToDate(log);
+  }
+
+  /** See {@link ComputedLogs#findVoteBound}. */
+  public OptionalLong findVoteBound(LogId log) {
+    return resources.computedLogs().findVoteBound(log);
   }
 
   @Override

@@ -45,10 +45,12 @@ final class LogEndReader {
    * @param offset the entries below it are committed
    * @param deliveredOffset covers the delivered entries. It is greater only in a computed log whose
    *     replicas have yet to commit them again, and whose input yields them again after a restore
+   * @param isBounded false if too few replicas remember their votes, so that entries beyond {@code
+   *     deliveredOffset} may have been delivered too
    */
-  record End(long offset, long deliveredOffset) {
+  record End(long offset, long deliveredOffset, boolean isBounded) {
     static End ofOffset(long offset) {
-      return new End(offset, offset);
+      return new End(offset, offset, true);
     }
   }
 
@@ -214,6 +216,7 @@ final class LogEndReader {
                     requireNonNull(reports.get(nodeId)).isIntact()
                         || shards.hasAlarm(stage, log.index(), nodeId))
             .map(nodeId -> requireNonNull(reports.get(nodeId)))
+            .filter(end -> !end.mayLackVotes())
             .toList();
     long committedOffset = getCommittedOffset(known);
     long coveredCount = known.stream().filter(end -> end.storedOffset() <= committedOffset).count();
@@ -222,8 +225,10 @@ final class LogEndReader {
     }
     long storedOffset =
         reports.values().stream().mapToLong(ReplicaEnd::storedOffset).max().orElse(0);
+    boolean isBounded =
+        reports.values().stream().filter(end -> !end.mayLackVotes()).count() >= Replication.QUORUM;
     return isOverdue && reports.size() >= Replication.QUORUM
-        ? Optional.of(new End(getCommittedOffset(reports.values()), storedOffset))
+        ? Optional.of(new End(getCommittedOffset(reports.values()), storedOffset, isBounded))
         : Optional.empty();
   }
 

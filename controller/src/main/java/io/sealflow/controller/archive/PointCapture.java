@@ -1,5 +1,7 @@
 package io.sealflow.controller.archive;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.shard.ShardRepairCheck;
 import io.sealflow.controller.store.MetadataStore;
@@ -66,12 +68,14 @@ final class PointCapture {
    *
    * @param logEnds of the logs that have entries
    * @param deliveredEnds see {@link RestorePoint#deliveredEnds}
+   * @param unboundedLogs see {@link RestorePoint#unboundedLogs}
    */
   record State(
       long timeMillis,
       ClusterMetadata metadata,
       Map<LogId, Long> logEnds,
       Map<LogId, Long> deliveredEnds,
+      List<LogId> unboundedLogs,
       Map<LogId, LogMessages.Checkpoint> producerStates,
       List<ArchivedCheckpoint> checkpoints) {}
 
@@ -84,6 +88,7 @@ final class PointCapture {
   private final List<MetadataSnapshot.Entry> subscriptions;
   private final Map<LogId, Long> logEnds = new TreeMap<>();
   private final Map<LogId, Long> deliveredEnds = new TreeMap<>();
+  private final Set<LogId> unboundedLogs = new TreeSet<>();
   private final Map<LogId, LogMessages.Checkpoint> producerStates = new TreeMap<>();
   private ClusterMetadata captured = new ClusterMetadata();
 
@@ -129,7 +134,7 @@ final class PointCapture {
                   .entrySet()
                   .removeIf(end -> end.getValue() <= logEnds.getOrDefault(end.getKey(), 0L));
               return new State(
-                  timeMillis, captured, logEnds, deliveredEnds, producerStates, checkpoints);
+                  timeMillis, captured, logEnds, deliveredEnds, List.copyOf(unboundedLogs), producerStates, checkpoints);
             });
   }
 
@@ -282,6 +287,9 @@ final class PointCapture {
   private void addEnd(LogId log, LogEndReader.End end) {
     addEnd(log, end.offset());
     deliveredEnds.merge(log, end.deliveredOffset(), Math::max);
+    if (!end.isBounded()) {
+      unboundedLogs.add(log);
+    }
   }
 
   private void addEnd(LogId log, long offset) {

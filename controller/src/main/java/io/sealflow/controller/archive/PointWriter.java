@@ -140,7 +140,8 @@ final class PointWriter {
         state.producerStates(),
         objectsByGroup.values().stream().flatMap(List::stream).toList(),
         state.checkpoints(),
-        histories);
+        histories,
+        state.unboundedLogs());
   }
 
   private CompletableFuture<Blob> writeSnapshot(MetadataSnapshot snapshot) {

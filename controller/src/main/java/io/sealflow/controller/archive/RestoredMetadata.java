@@ -100,7 +100,8 @@ final class RestoredMetadata {
             archived.getVersions().getActive().number(),
             getOutputEnds(),
             warnings,
-            loop.getWallClockMillis()));
+            loop.getWallClockMillis(),
+ point.unboundedLogs()));
     var downloads =
         new PendingDownloads(
             point.getKey(),

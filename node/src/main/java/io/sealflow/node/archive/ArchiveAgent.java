@@ -1,5 +1,6 @@
 package io.sealflow.node.archive;
 
+import java.util.OptionalLong;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveMessages.CommittedState;
@@ -69,9 +70,13 @@ public final class ArchiveAgent {
     if (worker == null) {
       return null;
     }
-    boolean isIntact = !worker.isRecovering(log);
-    long storedOffset = isIntact ? worker.getStoredOffset(log) : roles.journal().getEndOffset(log);
-    return new ReplicaEnd(log, 0, isIntact, storedOffset, worker.getCommittedOffset(log));
+    long committedOffset = worker.getCommittedOffset(log);
+    if (!worker.isRecovering(log) && !worker.hasLostVotes(log)) {
+      return new ReplicaEnd(log, 0, true, worker.getStoredOffset(log), committedOffset);
+    }
+    OptionalLong voteBound = worker.findVoteBound(log);
+    long storedOffset = voteBound.orElse(roles.journal().getEndOffset(log));
+    return new ReplicaEnd(log, 0, false, storedOffset, committedOffset, voteBound.isEmpty());
   }
 
   private void reportStates(Peer leader, QueryStates query) {

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.archive;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
@@ -68,10 +69,18 @@ public final class ArchiveMessages implements MessageCatalog {
    *
    * @param segmentNumber that of a written log's open segment; 0 for a computed log
    * @param isIntact whether {@code storedOffset} covers all that the replica has acknowledged. If
-   *     not, that of a computed log is the end of the entries in the journal
+   *     not, that of a computed log is the end of the entries that are known to be in a journal
+   * @param mayLackVotes whether the replica of a computed log may have voted for entries beyond
+   *     {@code storedOffset}, with a disk that it has lost
    */
   public record ReplicaEnd(
-      LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset) {}
+      LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset,
+      @SinceRevision(value = 5, isOptional = true) boolean mayLackVotes) {
+    public ReplicaEnd(
+        LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset) {
+      this(log, segmentNumber, isIntact, storedOffset, committedOffset, false);
+    }
+  }
 
   /** Asks a sequencer to append no cut for {@code stages} for this long; 0 ends the pause. */
   @MessageType(id = 574)

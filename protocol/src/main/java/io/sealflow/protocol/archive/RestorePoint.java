@@ -1,5 +1,6 @@
 package io.sealflow.protocol.archive;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogMessages;
@@ -27,6 +28,8 @@ import java.util.stream.Stream;
  *     also hold earlier ones, and an entry may be in several
  * @param checkpoints one for each active shard, unless it can start from the beginning of its input
  * @param sources by source index
+ * @param unboundedLogs the computed logs that may have delivered entries beyond both their ends,
+ *     because fewer than two replicas that remember their votes have answered
  */
 public record RestorePoint(
     UploadId id,
@@ -40,7 +43,8 @@ public record RestorePoint(
     Map<LogId, LogMessages.Checkpoint> producerStates,
     List<EntryObject> entries,
     List<ArchivedCheckpoint> checkpoints,
-    List<SourceHistory> sources) {
+    List<SourceHistory> sources,
+ @SinceRevision(value = 5, isOptional = true) List<LogId> unboundedLogs) {
 
   public String getKey() {
     return ArchiveKeys.RESTORE_POINTS + id;

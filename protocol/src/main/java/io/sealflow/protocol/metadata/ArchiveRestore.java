@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputEnds the end of each output log at the restore point
  * @param warnings why later restore points were not used
  * @param restoreMillis the wall clock time of the restore; 0 if release 0.4.0 has made it
+ * @param unboundedLogs the computed logs that may have delivered entries beyond {@code outputEnds}
  */
 public record ArchiveRestore(
     int generation,
@@ -27,7 +28,8 @@ public record ArchiveRestore(
     int pipelineVersion,
     List<LogPosition> outputEnds,
     List<String> warnings,
-    @SinceRevision(5) long restoreMillis)
+    @SinceRevision(5) long restoreMillis,
+ @SinceRevision(5) List<LogId> unboundedLogs)
     implements MetadataRecord {
   /** The lowest feature level of a restored cluster, which stores {@link RestoredPosition}s. */
   public static final int MIN_FEATURE_LEVEL = 5;

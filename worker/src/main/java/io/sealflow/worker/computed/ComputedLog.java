@@ -66,6 +66,10 @@ final class ComputedLog implements OutputLog {
 
   private boolean isComplete;
   private boolean hasRecovered;
+
+  /** Whether the committed entries have included all that both peers, live or not, had stored. */
+  private boolean hasCoveredPeers;
+
   private boolean isStopped;
   private boolean hasDiverged;
 
@@ -233,9 +237,20 @@ final class ComputedLog implements OutputLog {
     return Math.max(peerOffset, restoredEndOffset);
   }
 
-  /** Returns whether the replicas from before a restore may have delivered later entries. */
-  boolean isBeforeRestoredEnd() {
-    return committedOffset < restoredEndOffset;
+  /**
+   * Returns whether later entries may have been delivered if this disk is a copy: by the replicas
+   * from before a restore, or with the vote of a peer that has been silent since this start.
+   */
+  boolean mayPrecedeDeliveredEntries() {
+    hasCoveredPeers =
+        hasCoveredPeers
+            || (!votesByPeer.isEmpty()
+                && votesByPeer.values().stream()
+                    .allMatch(
+                        votes ->
+                            votes.getMinStoredOffset().orElse(Long.MAX_VALUE)
+                                <= getReadableOffset()));
+    return committedOffset < restoredEndOffset || !hasCoveredPeers;
   }
 
   @Override
@@ -287,6 +302,7 @@ final class ComputedLog implements OutputLog {
   /** States that no entry beyond the start has ever been committed. */
   void markRecovered() {
     hasRecovered = true;
+    hasCoveredPeers = true;
   }
 
   Vote createVote() {

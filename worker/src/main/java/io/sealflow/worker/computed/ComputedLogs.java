@@ -1,5 +1,6 @@
 package io.sealflow.worker.computed;
 
+import java.util.OptionalLong;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
@@ -109,7 +110,7 @@ public final class ComputedLogs implements CommittedLogs {
     ComputedLog computed = logs.get(log);
     return switch (getVoteHistory(log)) {
       case LOST -> true;
-      case UNVERIFIED -> computed != null && computed.isBeforeRestoredEnd();
+      case UNVERIFIED -> computed != null && computed.mayPrecedeDeliveredEntries();
       case COMPLETE -> false;
     };
   }
@@ -161,6 +162,22 @@ public final class ComputedLogs implements CommittedLogs {
   public boolean hasLostVotes(LogId log) {
     return mayLackDeliveredEntries(log)
         || getCommittedOffset(log) < recomputedOffsets.getOrDefault(log, 0L);
+  }
+
+  /**
+   * Returns an offset that covers every entry of {@code log} for which this replica, or its
+   * predecessor, may have voted. It is empty if those may exceed all journals that it knows of.
+   */
+  public OptionalLong findVoteBound(LogId log) {
+    long journalEndOffset = journal.getEndOffset(log);
+    if (getVoteHistory(log) == VoteHistory.COMPLETE) {
+      return OptionalLong.of(journalEndOffset);
+    }
+    ComputedLog computed = logs.get(log);
+    long peerOffset = computed == null ? Long.MAX_VALUE : computed.getPeerStoredOffset();
+    return peerOffset == Long.MAX_VALUE
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(journalEndOffset, peerOffset));
   }
 
   @Override

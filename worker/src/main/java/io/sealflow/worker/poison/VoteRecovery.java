@@ -1,5 +1,7 @@
 package io.sealflow.worker.poison;
 
+import io.sealflow.protocol.metadata.ArchiveRestore;
+import java.util.Collections;
 import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.topology.Stage;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It has computed all entries that both peers hold, and either no replica's history is {@link
  *       VoteHistory#LOST} or both peers' are {@link VoteHistory#COMPLETE}. The other voter for each
  *       entry is then among them, even if one further disk is an undetected copy. The end of a log
- *       at a restore point counts like that of a peer.
+ *       at a restore point counts like that of a peer. If that point has no bound of the log, all
+ *       histories start as lost.
  * </ul>
  */
 public final class VoteRecovery {
@@ -71,14 +74,20 @@ public final class VoteRecovery {
     if (origin instanceof Origin.NewShard) {
       setHistory(VoteHistory.COMPLETE);
     } else if (stored == null) {
-      // Earlier releases did not write the file.
+      // Earlier releases did not write the file, and the archive does not keep it.
       boolean isEmpty = store.getDirectory().listNames().isEmpty();
-      setHistory(isEmpty ? VoteHistory.LOST : VoteHistory.UNVERIFIED);
+      setHistory(isEmpty || hasUnboundedRestoredLog() ? VoteHistory.LOST : VoteHistory.UNVERIFIED);
     } else {
       uncheckedContents = stored;
       publishHistory();
       checkDisk();
     }
+  }
+
+  private boolean hasUnboundedRestoredLog() {
+    ArchiveRestore restore = ArchiveRestore.findLatest(context.metadata());
+    return restore != null
+        && !Collections.disjoint(restore.unboundedLogs(), context.getOutputLogs());
   }
 
   boolean isRecovered() {
