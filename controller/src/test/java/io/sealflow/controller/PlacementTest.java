@@ -158,7 +158,10 @@ class PlacementTest {
     cluster.runForSeconds(100);
     cluster.isDelayingOutput = nodeId -> nodeId == 6;
     cluster.waitUntil(() -> getShardCount(6) == 0);
-    List<ShardPlacement> placements = cluster.getMetadata().getShardPlacements();
+    List<ShardPlacement> placements =
+        cluster.getMetadata().getShardPlacements().stream()
+            .map(ShardPlacement::withoutPreviousNodes)
+            .toList();
 
     cluster.isDelayingOutput = _ -> false;
     cluster.runForSeconds(80);

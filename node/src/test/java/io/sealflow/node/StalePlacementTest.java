@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.feed.FeedMessages;
 import static io.sealflow.node.CopyPipeline.PRODUCER;
 import static io.sealflow.node.CopyPipeline.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,27 +74,51 @@ class StalePlacementTest {
     assertThat(produceAndRead()).containsExactly(0L, 1L);
   }
 
-  /** An expected failure; see journal/bug-end-of-former-replicas.md. */
+  /** The third replica learns of the first move, and then gets no further metadata. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void doesNotCatchUpAtTheEndOfThreeFormerReplicas(long seed) {
+    startCluster(seed);
+    List<Integer> staleNodes = getReplicaNodes();
+    withholdMetadata(staleNodes.subList(0, 2), staleNodes.subList(0, 1));
+    simulation.runUntil(() -> !getReplicaNodes().contains(staleNodes.get(0)), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(2));
+    withholdMetadata(staleNodes, staleNodes.subList(0, 2));
+    simulation.runUntil(() -> !getReplicaNodes().contains(staleNodes.get(1)), TIMEOUT);
+
+    assertThat(produceAndRead()).containsExactly(0L, 1L);
+  }
+
   @Test
-  void knownBugCatchesUpAtTheEndOfThreeFormerReplicas() {
+  void movesNoSecondReplicaUntilAFormerOneKnowsOfTheFirstMove() {
     startCluster(1);
     List<Integer> staleNodes = getReplicaNodes();
-    int readerAddress = readerProcess.getAddress();
-    for (int silentCount = 1; silentCount <= 2; silentCount++) {
-      List<Integer> silentNodes = staleNodes.subList(0, silentCount);
-      simulation
-          .getNetwork()
-          .setFilter(
-              (sender, receiver, message) ->
-                  switch (message) {
-                    case MetadataMessages.MetadataUpdate _, MetadataMessages.SnapshotChunk _ ->
-                        receiver != readerAddress && !staleNodes.contains(receiver);
-                    default -> receiver == readerAddress || !silentNodes.contains(sender);
-                  });
-      simulation.runUntil(() -> !getReplicaNodes().contains(silentNodes.getLast()), TIMEOUT);
-    }
+    withholdMetadata(staleNodes, staleNodes.subList(0, 1));
+    simulation.runUntil(() -> !getReplicaNodes().contains(staleNodes.get(0)), TIMEOUT);
+    withholdMetadata(staleNodes, staleNodes.subList(0, 2));
 
-    assertThat(produceAndRead()).containsExactly(0L);
+    simulation.runFor(Duration.ofMinutes(3));
+    assertThat(getReplicaNodes()).contains(staleNodes.get(1));
+
+    withholdMetadata(staleNodes.subList(0, 2), staleNodes.subList(0, 2));
+    simulation.runUntil(() -> !getReplicaNodes().contains(staleNodes.get(1)), TIMEOUT);
+    assertThat(produceAndRead()).containsExactly(0L, 1L);
+  }
+
+  /** {@code staleNodes} get no input, and neither they nor the reader get metadata. Only the reader
+   * receives messages from {@code silentNodes}. */
+  private void withholdMetadata(List<Integer> staleNodes, List<Integer> silentNodes) {
+    int readerAddress = readerProcess.getAddress();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                switch (message) {
+                  case MetadataMessages.MetadataUpdate _, MetadataMessages.SnapshotChunk _ ->
+                      receiver != readerAddress && !staleNodes.contains(receiver);
+                  case FeedMessages.Data _ when staleNodes.contains(receiver) -> false;
+                  default -> receiver == readerAddress || !silentNodes.contains(sender);
+                });
   }
 
   @Test

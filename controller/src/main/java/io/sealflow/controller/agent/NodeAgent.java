@@ -290,7 +290,8 @@ public final class NodeAgent {
             context.loop().getMonotonicNanos() / 1_000_000,
             isPathNew || unreportedLoad != null
                 ? context.loop().getWallClockMillis()
-                : NodeReport.NO_CLOCK);
+                : NodeReport.NO_CLOCK,
+            getMetadata().getVersion());
     isPathNew &= unreportedLoad == null;
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));

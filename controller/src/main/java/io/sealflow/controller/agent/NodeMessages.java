@@ -1,5 +1,6 @@
 package io.sealflow.controller.agent;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
@@ -61,6 +62,7 @@ public final class NodeMessages implements MessageCatalog {
    * @param load present once in each {@link NodeLoad#PERIOD}
    * @param monotonicMillis the sender's clock, comparable within one incarnation
    * @param wallClockMillis {@link #NO_CLOCK}, except with a load and in the first reports on a path
+   * @param metadataVersion that of the sender's copy
    */
   public record NodeReport(
       int nodeId,
@@ -69,7 +71,8 @@ public final class NodeMessages implements MessageCatalog {
       List<ShardStatus> shards,
       @Nullable NodeLoad load,
       long monotonicMillis,
-      long wallClockMillis) {
+      long wallClockMillis,
+      @SinceRevision(value = 5, isOptional = true) long metadataVersion) {
     public static final long NO_CLOCK = 0;
   }
 

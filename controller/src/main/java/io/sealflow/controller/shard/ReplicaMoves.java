@@ -37,7 +37,7 @@ final class ReplicaMoves {
   }
 
   /**
-   * Returns whether both peers of the replica on {@code nodeId} have a usable checkpoint. A shard
+   * Returns whether the latest move is acknowledged, and both peers of the replica on {@code nodeId} have a usable checkpoint. A shard
    * without input never takes one, so it qualifies once its latest move is old.
    */
   boolean canMove(ShardPlacement placement, int nodeId) {
@@ -47,7 +47,8 @@ final class ReplicaMoves {
         reports.getReports(placement).stream()
                 .allMatch(report -> report.status().checkpoint() == null)
             && !hasMovedWithin(placement, IDLE_TIMEOUT);
-    return peers.size() == REPLICA_COUNT - 1
+    return placement.previousNodes().isEmpty()
+        && peers.size() == REPLICA_COUNT - 1
         && (isIdle || peers.stream().allMatch(report -> report.status().checkpoint() != null));
   }
 
@@ -83,6 +84,9 @@ final class ReplicaMoves {
       int targetId,
       WorkerLoads loads,
       Transaction transaction) {
+    if (!placement.previousNodes().isEmpty()) {
+      throw new IllegalStateException("the latest move of " + placement + " is not acknowledged");
+    }
     LOGGER.info(
         "Moving a replica of stage {} shard {} from node {} to node {}",
         placement.stage(),
@@ -103,6 +107,6 @@ final class ReplicaMoves {
                 .filter(formerId -> formerId != targetId)
                 .toList();
     transaction.put(
-        new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes), formerNodes));
+        new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes), formerNodes, placement.nodes()));
   }
 }

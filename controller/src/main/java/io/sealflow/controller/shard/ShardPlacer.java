@@ -146,6 +146,12 @@ public final class ShardPlacer {
 
   private void replaceReplica(
       ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
+    if (!placement.previousNodes().isEmpty()) {
+      if (reports.isMoveAcknowledged(placement)) {
+        transaction.put(placement.withoutPreviousNodes());
+      }
+      return;
+    }
     if (formerReplicas.updatePlacement(placement, loads, transaction)) {
       return;
     }

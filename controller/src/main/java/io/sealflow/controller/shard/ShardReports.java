@@ -46,6 +46,9 @@ public final class ShardReports {
   private final ClusterMetadata metadata;
   private final Map<ReplicaId, Report> reports = new HashMap<>();
 
+  /** By node id, the highest reported version of its metadata. */
+  private final Map<Integer, Long> metadataVersions = new HashMap<>();
+
   public ShardReports(LeaderContext context) {
     this.context = context;
     metadata = context.getMetadata();
@@ -62,6 +65,7 @@ public final class ShardReports {
   }
 
   public void handleReport(NodeReport report) {
+    metadataVersions.merge(report.nodeId(), report.metadataVersion(), Math::max);
     for (ShardStatus status : report.shards()) {
       ReplicaId replica = new ReplicaId(status.stage(), status.shard(), report.nodeId());
       if (isPlaced(replica)) {
@@ -140,6 +144,13 @@ public final class ShardReports {
   /** Returns whether the checkpoint of a live replica may have changed since {@code sinceNanos}. */
   public boolean hasNewCheckpoint(ShardPlacement placement, long sinceNanos) {
     return getReports(placement).stream().anyMatch(report -> report.progressNanos() >= sinceNanos);
+  }
+
+  /** Returns whether one of the {@link ShardPlacement#previousNodes} knows {@code placement}. */
+  boolean isMoveAcknowledged(ShardPlacement placement) {
+    long version = metadata.getRecordVersion(placement.getKey());
+    return placement.previousNodes().stream()
+        .anyMatch(nodeId -> metadataVersions.getOrDefault(nodeId, 0L) >= version);
   }
 
   public boolean hasAlarm(int stage, int shard, int nodeId) {

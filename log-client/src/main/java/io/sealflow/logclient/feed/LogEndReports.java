@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Neither a roll nor a shard's move fences the former replicas, so they and the reader may all
  * have missed it. The leader must therefore confirm the replicas, unless all those of a computed
- * log answer, or a writer excludes a roll while a quorum of its voters excludes a recovery.
+ * log know of no later placement, or a writer excludes a roll while a quorum of its voters excludes a recovery.
  */
 final class LogEndReports {
   /** A replica's highest committed offset, and its lowest stored offset and epoch. */
@@ -125,12 +125,17 @@ final class LogEndReports {
     Segment segment = locator.findLastSegment(log);
     if (segment == null) {
       Set<Integer> nodeIds = Set.copyOf(locator.getLastReplicaNodes(log));
-      return reports.keySet().containsAll(nodeIds)
+      return nodeIds.stream().allMatch(this::hasReportedNoMove)
           || (leaderLocation != null && nodeIds.equals(Set.copyOf(leaderLocation.nodeIds())));
     }
     return (leaderLocation != null && leaderLocation.segmentNumber() <= segment.number())
         || (writerSegment == segment.number()
             && countUnfencedVoters(segment) >= Replication.QUORUM);
+  }
+
+  private boolean hasReportedNoMove(int nodeId) {
+    Report report = reports.get(nodeId);
+    return report != null && report.epoch <= locator.getShardPlacementVersion(log);
   }
 
   private long countUnfencedVoters(Segment segment) {

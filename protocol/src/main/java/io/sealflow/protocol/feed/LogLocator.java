@@ -49,6 +49,14 @@ public interface LogLocator {
     return null;
   }
 
+  /**
+   * Returns the metadata version that has written the placement of the shard that computes {@code
+   * log}, or 0 if the log is written.
+   */
+  default long getShardPlacementVersion(LogId log) {
+    return 0;
+  }
+
   /** Returns the ids of the nodes that may write {@code log} if it is an output, or else none. */
   default List<Integer> getWriterNodes(LogId log) {
     return List.of();

@@ -80,6 +80,15 @@ final class MetadataLogLocator implements LogLocator {
   }
 
   @Override
+  public long getShardPlacementVersion(LogId log) {
+    Topology topology = metadata.getTopology();
+    return topology != null && topology.hasComputedLogs(log.group())
+        ? metadata.getRecordVersion(
+            ShardPlacement.getKey(getStage(topology, log.group()), log.index()))
+        : 0;
+  }
+
+  @Override
   public List<Integer> getWriterNodes(LogId log) {
     return isOutput(log.group())
         ? metadata.getShardNodes(

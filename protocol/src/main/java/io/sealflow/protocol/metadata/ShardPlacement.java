@@ -11,12 +11,20 @@ import java.util.stream.Stream;
  *     node starts from a peer's checkpoint.
  * @param formerNodes the nodes that were replaced while fewer than two replicas could resume. They
  *     keep their files, which may be the last copies, until two replicas can.
+ * @param previousNodes the nodes before the latest move, until one of them has reported that it
+ *     knows of that move. No further replica moves meanwhile, so three replicas that all know of no
+ *     move hold the ends of the shard's logs.
  */
 public record ShardPlacement(
-    int stage, int shard, List<Integer> nodes, @SinceRevision(3) List<Integer> formerNodes)
+    int stage, int shard, List<Integer> nodes, @SinceRevision(3) List<Integer> formerNodes,
+ @SinceRevision(value = 5, isOptional = true) List<Integer> previousNodes)
     implements MetadataRecord {
   public ShardPlacement(int stage, int shard, List<Integer> nodes) {
-    this(stage, shard, nodes, List.of());
+    this(stage, shard, nodes, List.of(), List.of());
+  }
+
+  public ShardPlacement withoutPreviousNodes() {
+    return new ShardPlacement(stage, shard, nodes, formerNodes, List.of());
   }
 
   /** Returns the nodes that must keep the shard's files. */

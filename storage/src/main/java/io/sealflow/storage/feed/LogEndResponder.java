@@ -43,7 +43,7 @@ final class LogEndResponder {
     long[] storedOffsets = new long[endOffsets.length];
     Arrays.setAll(storedOffsets, logIndex -> logs.getStoredOffset(group.getLog(logIndex)));
     long[] epochs = new long[endOffsets.length];
-    Arrays.setAll(epochs, logIndex -> logs.getEpoch(group.getLog(logIndex)));
+    Arrays.setAll(epochs, logIndex -> getEpoch(group.getLog(logIndex)));
     long[] writerSegments = new long[endOffsets.length];
     Arrays.setAll(writerSegments, logIndex -> logs.getWriterSegment(group.getLog(logIndex)));
     reader.send(
@@ -65,6 +65,10 @@ final class LogEndResponder {
         && !Resharding.isCheckpointing(
             metadata, metadata.getVersions().topology().outputs().get(group.index()).stage())
         && (replacement == null || replacement.phase() != Replacement.Phase.CHECKPOINTING);
+  }
+
+  private long getEpoch(LogId log) {
+    return Math.max(logs.getEpoch(log), locator.getShardPlacementVersion(log));
   }
 
   private long getEndOffset(LogId log, boolean includesStopped) {
