@@ -1,5 +1,6 @@
 package io.sealflow.cli;
 
+import io.sealflow.operators.guard.JdkEnumHashes;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    JdkEnumHashes.assignHashCodes();
     System.exit(execute(new Utf8Writer(System.out), new Utf8Writer(System.err), arguments));
   }
 

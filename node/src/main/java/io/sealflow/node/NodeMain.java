@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.operators.guard.JdkEnumHashes;
 import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ public final class NodeMain {
 
   /** Takes the cluster file and the process's name. */
   public static void main(String[] arguments) {
+    JdkEnumHashes.assignHashCodes();
     NodeServer.configureLogging();
     Thread.ofPlatform().name("launcher-monitor").daemon().start(NodeMain::monitorLauncher);
     try {

@@ -1,6 +1,5 @@
 package io.sealflow.operators.guard;
 
-import java.lang.reflect.Field;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesException;
 import java.time.zone.ZoneRulesProvider;
@@ -56,17 +55,8 @@ final class ZoneRulesOverride extends ZoneRulesProvider {
   @SuppressWarnings("unchecked")
   private static Map<String, ZoneRulesProvider> getProvidersById() {
     try {
-      Class<?> type = Class.forName("sun.misc.Unsafe");
-      Field instance = type.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      Object unsafe = instance.get(null);
-      Field zones = ZoneRulesProvider.class.getDeclaredField("ZONES");
       return (Map<String, ZoneRulesProvider>)
-          type.getMethod("getObject", Object.class, long.class)
-              .invoke(
-                  unsafe,
-                  type.getMethod("staticFieldBase", Field.class).invoke(unsafe, zones),
-                  type.getMethod("staticFieldOffset", Field.class).invoke(unsafe, zones));
+          new UnsafeAccess().readStaticField(ZoneRulesProvider.class.getDeclaredField("ZONES"));
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("this JDK does not accept stored time zone rules", exception);
     }
