@@ -1,5 +1,7 @@
 package io.sealflow.node;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +66,45 @@ class AbandonedHistoryTest {
       assertRefused(node);
     } else {
       simulation.runFor(Duration.ofSeconds(10));
+      assertThat(node.getMetric("sealflow_leader_reachable")).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INGEST", "WORKER"})
+  void aDiskThatHasLostBothCopiesOfItsPositionIsRefusedAtEachStart(NodeRole role) {
+    SimulatedNode node = findNode(role);
+    Runnable restore = takeBackupAndContinue(true);
+    node.loseUnsyncedData();
+    SimulatedDisk.Snapshot abandonedDisk = node.getDisk().takeSnapshot();
+    restore.run();
+    node.crash();
+    node.getDisk().restore(abandonedDisk);
+    node.getDisk().corrupt("history-position", 0);
+    node.getDisk().getFileSizes().keySet().stream()
+        .filter(path -> path.startsWith("timeline-"))
+        .forEach(node.getDisk()::deleteFile);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      node.restart();
+      assertRefused(node);
+    }
+  }
+
+  /** A disk gets its cluster id only after its position, or the next start would refuse it. */
+  @Test
+  void aNewDiskIsAcceptedAfterAPowerLossAtAnyTimeOfItsFirstRegistration() {
+    SimulatedNode node = findNode(NodeRole.WORKER);
+    node.getDisk().setSyncLatency(Duration.ofMillis(20), Duration.ofMillis(40));
+    for (int delayMillis = 0; delayMillis < 200; delayMillis += 5) {
+      node.crash();
+      node.getDisk().wipe();
+      node.restart();
+      simulation.runFor(Duration.ofMillis(delayMillis));
+      node.losePower();
+      node.restart();
+      simulation.runFor(Duration.ofSeconds(1));
+
       assertThat(node.getMetric("sealflow_leader_reachable")).isEqualTo(1);
     }
   }

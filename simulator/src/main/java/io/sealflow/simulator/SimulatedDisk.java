@@ -155,6 +155,10 @@ public final class SimulatedDisk {
     }
   }
 
+  public void deleteFile(String path) {
+    root.deleteFile(path);
+  }
+
   public long getUsedBytes() {
     if (!hasLinks) {
       return root.getSize();

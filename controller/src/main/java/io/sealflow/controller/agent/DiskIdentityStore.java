@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Stores the {@link DiskIdentity} of a node. The cluster id is the name of a directory, whose
  * creation is atomic. The position is overwritten within one sector. Its first value in each
  * timeline is repeated in the name of an empty file, which survives damage to any file's contents.
+ * The cluster id is stored after that copy, so a disk that has only the id is of release 0.2.0 or
+ * earlier, or has lost its position.
  *
  * <pre>history-position: timeline number(4) timeline id(8) metadata version(8) checksum(4)</pre>
  */
@@ -43,6 +45,11 @@ final class DiskIdentityStore {
   private @Nullable String copyName;
 
   private boolean isSyncing;
+  private boolean isCopyDurable;
+  private @Nullable Runnable onCopyDurable;
+
+  /** While the leader has yet to accept a disk that lacks its position, the one to store then. */
+  private @Nullable HistoryPosition deferredPosition;
 
   DiskIdentityStore(EventLoop loop, Disk disk) {
     this.disk = disk;
@@ -50,10 +57,11 @@ final class DiskIdentityStore {
     List<String> names = clusterIdDirectory.listNames();
     clusterId = names.isEmpty() ? 0 : HexFormat.fromHexDigitsToLong(names.getFirst());
     positionFile = disk.openFile("history-position");
-    disk.syncDirectory(() -> {});
     copyName =
         disk.listNames().stream().filter(COPY_SYNTAX.asMatchPredicate()).findFirst().orElse(null);
+    disk.syncDirectory(copyName == null ? () -> {} : this::handleDurableCopy);
     position = readPosition();
+    deferredPosition = getIdentity().lacksPosition() ? position : null;
     syncThrottle = new Throttle(loop, SYNC_INTERVAL, this::syncPosition);
   }
 
@@ -61,13 +69,54 @@ final class DiskIdentityStore {
     return new DiskIdentity(clusterId, position);
   }
 
+  /**
+   * Records that the leader has accepted the disk. If it lacked its position, {@code onAccepted}
+   * runs only once one is durable, because it is refused without one after its next registration.
+   */
+  void acceptDisk(Runnable onAccepted) {
+    HistoryPosition latest = deferredPosition;
+    if (latest == null) {
+      onAccepted.run();
+      return;
+    }
+    deferredPosition = null;
+    runAfterDurableCopy(onAccepted);
+    advancePosition(latest);
+  }
+
   void storeClusterId(long registeredId) {
-    clusterIdDirectory.openDirectory(HexFormat.of().toHexDigits(registeredId));
-    clusterId = registeredId;
+    if (clusterId != registeredId) {
+      runAfterDurableCopy(
+          () -> {
+            clusterIdDirectory.openDirectory(HexFormat.of().toHexDigits(registeredId));
+            clusterId = registeredId;
+          });
+    }
+  }
+
+  private void runAfterDurableCopy(Runnable action) {
+    if (isCopyDurable) {
+      action.run();
+    } else {
+      onCopyDurable = action;
+    }
+  }
+
+  private void handleDurableCopy() {
+    isCopyDurable = true;
+    Runnable action = onCopyDurable;
+    onCopyDurable = null;
+    if (action != null) {
+      action.run();
+    }
   }
 
   /** Writes {@code latest} unless it is outdated. A new timeline is synced without a delay. */
   void advancePosition(HistoryPosition latest) {
+    if (deferredPosition != null) {
+      deferredPosition = latest;
+      return;
+    }
     if (latest.version() <= position.version()) {
       return;
     }
@@ -105,7 +154,7 @@ final class DiskIdentityStore {
       disk.rename(copyName, name);
     }
     copyName = name;
-    disk.syncDirectory(() -> {});
+    disk.syncDirectory(this::handleDurableCopy);
   }
 
   private void syncPosition() {

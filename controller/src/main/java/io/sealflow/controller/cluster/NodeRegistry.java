@@ -124,6 +124,18 @@ public final class NodeRegistry {
                   + " the node is drained")
               .formatted(spec.name(), missingRole.name().toLowerCase(Locale.ROOT)));
     }
+    NodeRecord node = metadata.getNode(spec.id());
+    // Only a release without feature levels can have left a registered disk without a position.
+    if (request.disk().lacksPosition() && (node == null || node.release() != null)) {
+      return new Registration(
+          clusterId,
+          0,
+          ("the data directory of node %s has no valid 'history-position', so it may be of a history"
+                  + " that the controllers lack, as after a restore. Move this directory away and"
+                  + " start the node on an empty one. If it is certain to be the node's latest"
+                  + " directory, or of the controllers' backup, delete 'cluster-id' in it instead")
+              .formatted(spec.name()));
+    }
     for (LogDependency dependency : request.dependencies()) {
       if (dependency.isLostIn(metadata.getWrittenLog(dependency.log()))) {
         return new Registration(clusterId, 0, dependency.describeLoss(spec.name()));
@@ -135,7 +147,6 @@ public final class NodeRegistry {
     } else if (isFirstRegistrationWithLevels()) {
       transaction.put(new ClusterIdentity(clusterId));
     }
-    NodeRecord node = metadata.getNode(spec.id());
     if (node != null && node.incarnation() != request.previousIncarnation()) {
       return new Registration(clusterId, node.incarnation(), null);
     }
