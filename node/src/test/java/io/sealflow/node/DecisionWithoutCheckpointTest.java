@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import io.sealflow.worker.computed.ComputedLogMessages.Votes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -10,11 +11,10 @@ import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A replica without a checkpoint and without output needs no peer's checkpoint after a skip. */
+/** A replica whose output precedes the record needs no peer's checkpoint after a skip. */
 class DecisionWithoutCheckpointTest extends PoisonFixture {
   @ParameterizedTest
   @CsvSource({"NONE,false", "CONFLUENT,false", "ORDER,false", "ORDER,true"})
@@ -31,15 +31,39 @@ class DecisionWithoutCheckpointTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).hasSize(1);
   }
 
-  /** An expected failure; see journal/bug-decision-blocks-empty-replica.md. */
-  @Test
-  void knownBugReplicaWithComputedEntriesWaitsForACheckpoint() {
+  /**
+   * The stopped replicas get no votes, so they commit nothing and take no checkpoint. After the
+   * longer delay, the replica that misses the skip has one, which the skip makes void.
+   */
+  @ParameterizedTest
+  @CsvSource({"100, false", "100, true", "10000, false"})
+  void replicaWithEarlierEntriesFormsTheQuorumForTheNextDecision(
+      long delayMillis, boolean restartsAgain) {
     startPipeline(Placement.ORDER);
+    List<SimulatedNode> replicas = getSubjectReplicas();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(message instanceof Votes) || receiver == replicas.get(0).getAddress());
     await(producer.send(List.of(0L, 1L)));
-    simulation.runFor(Duration.ofMillis(100));
-    restartReplicaAfterSkip(false);
+    simulation.runFor(Duration.ofMillis(delayMillis));
+    replicas.get(0).crash();
+    skipFirstRecord(Duration.ofSeconds(10));
+    replicas.get(1).crash();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    replicas.get(0).restart();
+    simulation.runFor(Duration.ofSeconds(20));
+    if (restartsAgain) {
+      replicas.get(0).restart();
+      simulation.runFor(Duration.ofSeconds(20));
+    }
 
-    assertThat(countStopsAtSecondRecord()).as("2 once the bug is fixed").isEqualTo(1);
+    assertThat(countStopsAtSecondRecord()).isEqualTo(2);
+    replacePipeline(Placement.ORDER, PoisonJars.CORRECTED_RELEASE);
+
+    assertThat(readColumn("subject.out", "number")).hasSize(3);
+    assertThat(readColumn("errors", "code")).hasSize(1);
   }
 
   private void startPipeline(Placement placement) {
@@ -53,19 +77,23 @@ class DecisionWithoutCheckpointTest extends PoisonFixture {
     replicas.get(0).crash();
     // Equivalent to peers that stop before their first checkpoint.
     simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof ManifestRequest));
-    REMAINING_FAILURES.set(Integer.MAX_VALUE);
-    BatchBuilder events = new BatchBuilder(producer.getSchema());
-    LongStream.of(POISON_ID, 250, 260).forEach(id -> events.addRow(List.of(0L, id)));
-    await(producer.sendBatch(events.build()));
-    await(producer.seal(HOUR));
-    simulation.runFor(Duration.ofSeconds(3));
-    await(admin.skipRecord(findRecordId()));
+    skipFirstRecord(Duration.ofSeconds(3));
     replicas.get(1).crash();
     if (hasEmptyDisk) {
       replicas.get(0).getDisk().wipe();
     }
     replicas.get(0).restart();
     simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  private void skipFirstRecord(Duration stopDelay) {
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    BatchBuilder events = new BatchBuilder(producer.getSchema());
+    LongStream.of(POISON_ID, 250, 260).forEach(id -> events.addRow(List.of(0L, id)));
+    await(producer.sendBatch(events.build()));
+    await(producer.seal(HOUR));
+    simulation.runFor(stopDelay);
+    await(admin.skipRecord(findRecordId()));
   }
 
   private long countStopsAtSecondRecord() {

@@ -106,7 +106,7 @@ class BacktestSkipTest {
   }
 
   private static PoisonDecisions createDecisions(Skip skip, PoisonRecord record) {
-    Decision single = new Decision(record, List.of(), null, null, true, null, false);
+    Decision single = new Decision(record, List.of(), null, null, true, null, false, List.of());
     return switch (skip) {
       case EQUAL_RECORDS ->
           new PoisonDecisions(0, 0, List.of(new Decision(record, List.of(), null)), List.of());

@@ -367,8 +367,13 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startReplica() {
-    Manifest manifest = store.getManifest();
     ShardProgram selected = poisonRecords.selectProgram(pipeline, resources.journal());
+    if (selected == null && poisonRecords.canReproduceOutput(resources.journal())) {
+      // Only the checkpoint may be void, and the peers may have none.
+      transfer.deleteOwnCheckpoint();
+      selected = poisonRecords.selectProgram(pipeline, resources.journal());
+    }
+    Manifest manifest = store.getManifest();
     hasVoidOutput = selected == null;
     program = selected == null ? program : libraries.applyTo(selected);
     Frontier frontier = store.getStartFrontier(context);

@@ -87,7 +87,8 @@ record SkipPlanner(Stage.Mode mode, int shard, List<Decision> decisions) {
         hasSkipPoint ? point : null,
         isSingleSkip,
         isSingleSkip ? Objects.requireNonNullElse(countPoint, point) : null,
-        false);
+        false,
+        stops.stream().flatMap(stop -> stop.outputEnds().stream()).distinct().toList());
   }
 
   private boolean includesRecord(InputPoint point, PoisonStop stop) {

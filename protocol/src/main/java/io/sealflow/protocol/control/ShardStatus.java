@@ -101,15 +101,18 @@ public record ShardStatus(
    * @param point input that includes the origin of all output for which the replica has voted. In a
    *     stage with computed logs, the start of the record's step, cut or entry
    * @param countPoint for an unordered write, input that includes the record
+   * @param outputEnds for each computed log, the end of entries that precede the record; empty if
+   *     that is unknown
    */
   public record PoisonStop(
       PoisonRecord record,
       int decisionCount,
       InputPoint point,
       SkipMode skipMode,
-      @Nullable InputPoint countPoint) {
+      @Nullable InputPoint countPoint,
+      @SinceRevision(value = 5, isOptional = true) List<LogPosition> outputEnds) {
     public PoisonStop(PoisonRecord record, int decisionCount, InputPoint point, SkipMode skipMode) {
-      this(record, decisionCount, point, skipMode, null);
+      this(record, decisionCount, point, skipMode, null, List.of());
     }
 
     /** In mode ARRIVAL, returns whether a run to {@code later} is known to run the callback. */

@@ -1,5 +1,7 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.wire.SinceRevision;
@@ -35,6 +37,7 @@ public record PoisonDecisions(
    *     corrected jars although it precedes their switch point
    * @param countPoint for the skip of a single record, input that includes it
    * @param mayBeCommitted whether the record may have committed output, which no replica discards
+   * @param outputEnds for the skip of a record, ends of computed logs whose entries precede it
    */
   public record Decision(
       PoisonRecord record,
@@ -43,10 +46,20 @@ public record PoisonDecisions(
       @SinceRevision(3) @Nullable InputPoint skipPoint,
       @SinceRevision(3) boolean isSingleRecord,
       @SinceRevision(4) @Nullable InputPoint countPoint,
-      @SinceRevision(4) boolean mayBeCommitted) {
+      @SinceRevision(4) boolean mayBeCommitted,
+      @SinceRevision(value = 5, isOptional = true) List<LogPosition> outputEnds) {
     public Decision(
         PoisonRecord record, List<Integer> stoppedNodes, @Nullable Correction correction) {
-      this(record, stoppedNodes, correction, null, false, null, false);
+      this(record, stoppedNodes, correction, null, false, null, false, List.of());
+    }
+
+    /** Returns an offset of {@code log} below which no entry stems from the record. */
+    public long getOutputEnd(LogId log) {
+      return outputEnds.stream()
+          .filter(end -> end.log().equals(log))
+          .mapToLong(LogPosition::offset)
+          .max()
+          .orElse(0);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.worker.poison;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.worker.checkpoint.CheckpointStore;
@@ -27,13 +28,16 @@ public final class FailureFile {
    * @param recoveredIncarnation the latest start of the node that has completed its {@link
    *     VoteRecovery} and has known {@code failure}, or 0
    * @param failedWrites those that equal a skipped record
+   * @param followedDecisionCount the number of decisions with which all stored output agrees while
+   *     the replica has no checkpoint
    */
   public record Contents(
       @Nullable Failure failure,
       List<PoisonRecord> otherRecords,
       long recoveredIncarnation,
-      List<FailedWrite> failedWrites) {
-    static final Contents EMPTY = new Contents(null, List.of(), 0, List.of());
+      List<FailedWrite> failedWrites,
+      @SinceRevision(value = 5, isOptional = true) int followedDecisionCount) {
+    static final Contents EMPTY = new Contents(null, List.of(), 0, List.of(), 0);
   }
 
   private final CheckpointStore store;
@@ -53,14 +57,14 @@ public final class FailureFile {
   }
 
   void setFailure(@Nullable Failure failure) {
-    writeContents(new Contents(failure, List.of(), 0, contents.failedWrites));
+    writeContents(new Contents(failure, List.of(), 0, contents.failedWrites, contents.followedDecisionCount));
   }
 
   void setRecoveredIncarnation(long incarnation) {
     if (contents.failure != null && contents.recoveredIncarnation != incarnation) {
       writeContents(
           new Contents(
-              contents.failure, contents.otherRecords, incarnation, contents.failedWrites));
+              contents.failure, contents.otherRecords, incarnation, contents.failedWrites, contents.followedDecisionCount));
     }
   }
 
@@ -70,7 +74,7 @@ public final class FailureFile {
             contents.failure,
             appendElement(contents.otherRecords, record),
             contents.recoveredIncarnation,
-            contents.failedWrites));
+            contents.failedWrites, contents.followedDecisionCount));
   }
 
   /** Returns false if {@code write} was known to fail. */
@@ -83,8 +87,20 @@ public final class FailureFile {
             contents.failure,
             contents.otherRecords,
             contents.recoveredIncarnation,
-            appendElement(contents.failedWrites, write)));
+            appendElement(contents.failedWrites, write), contents.followedDecisionCount));
     return true;
+  }
+
+  void setFollowedDecisionCount(int count) {
+    if (contents.followedDecisionCount != count) {
+      writeContents(
+          new Contents(
+              contents.failure,
+              contents.otherRecords,
+              contents.recoveredIncarnation,
+              contents.failedWrites,
+              count));
+    }
   }
 
   void clearContents() {

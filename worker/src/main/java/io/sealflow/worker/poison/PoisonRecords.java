@@ -1,5 +1,7 @@
 package io.sealflow.worker.poison;
 
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
@@ -42,7 +44,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PoisonRecords {
   /** The replica has stopped at {@code failure}; see {@link PoisonStop}. */
-  private record Stop(Failure failure, InputPoint point, SkipMode skipMode) {}
+  private record Stop(
+      Failure failure, InputPoint point, SkipMode skipMode, List<LogPosition> outputEnds) {
+    Stop(Failure failure, InputPoint point, SkipMode skipMode) {
+      this(failure, point, skipMode, List.of());
+    }
+  }
 
   private final ShardContext context;
   private final CheckpointStore store;
@@ -55,8 +62,8 @@ public final class PoisonRecords {
   private boolean hasCountedWrites;
   private boolean isVerificationDue;
 
-  /** The number of decisions when the replica last had neither a checkpoint nor stored output. */
-  private int emptyStartDecisionCount;
+  /** See {@link FailureFile.Contents}, which lacks it below feature level 5. */
+  private int followedDecisionCount;
 
   /** See {@link CompiledPipeline#getIsolatedComponents}. */
   private List<String> outputComponents = List.of();
@@ -133,17 +140,35 @@ public final class PoisonRecords {
     isVerificationDue = false;
   }
 
-  /**
-   * Returns the program for the stored checkpoint, or null if the replica must copy a peer's. A
-   * replica that stores nothing has no output of any record, also if it has missed its decision.
-   */
+  /** Returns the program for the stored checkpoint, or null if its state or output may be void. */
   public @Nullable ShardProgram selectProgram(CompiledPipeline deployed, Journal journal) {
-    if (store.getManifest() == null
-        && (context.getStage().mode().hasWrittenOutputs()
-            || context.getOutputLogs().stream().allMatch(log -> journal.getEndOffset(log) == 0))) {
-      emptyStartDecisionCount = context.getPoisonDecisions().size();
+    if (store.getManifest() == null) {
+      followedDecisionCount = countFollowedDecisions(journal);
+      file.setFollowedDecisionCount(followedDecisionCount);
     }
-    return ShardProgram.select(context, deployed, store.getManifest(), emptyStartDecisionCount);
+    return ShardProgram.select(context, deployed, store.getManifest(), followedDecisionCount);
+  }
+
+  /** Returns whether a run from the beginning of the input would reproduce all stored output. */
+  public boolean canReproduceOutput(Journal journal) {
+    return countFollowedDecisions(journal) == context.getPoisonDecisions().size();
+  }
+
+  /** Output that precedes a record agrees with its decision, also if the replica has missed that. */
+  private int countFollowedDecisions(Journal journal) {
+    List<Decision> all = context.getPoisonDecisions();
+    int count = Math.max(followedDecisionCount, file.getContents().followedDecisionCount());
+    while (count < all.size() && hasOnlyOutputBefore(all.get(count), journal)) {
+      count++;
+    }
+    return Math.min(count, all.size());
+  }
+
+  private boolean hasOnlyOutputBefore(Decision decision, Journal journal) {
+    return context.getStage().mode().hasWrittenOutputs()
+        || decision.stoppedNodes().contains(context.node().node().id())
+        || context.getOutputLogs().stream()
+            .allMatch(log -> journal.getEndOffset(log) <= decision.getOutputEnd(log));
   }
 
   public boolean hasNewDecision() {
@@ -420,7 +445,18 @@ public final class PoisonRecords {
     return new Stop(
         failure,
         isCollected ? store.getStartFrontier(context).toInputPoint() : failure.completed(),
-        isSkippable ? selectSkipMode(failure, failure.isInStep()) : SkipMode.FORBIDDEN);
+        isSkippable ? selectSkipMode(failure, failure.isInStep()) : SkipMode.FORBIDDEN,
+        // A probe may have run beyond the record.
+        probe == null ? getOutputEnds(run) : List.of());
+  }
+
+  private List<LogPosition> getOutputEnds(ReplicaRun run) {
+    List<LogId> logs = context.getOutputLogs();
+    return IntStream.range(0, logs.size())
+        .mapToObj(
+            index ->
+                new LogPosition(logs.get(index), run.getOutputs().get(index).getPosition().offset()))
+        .toList();
   }
 
   private SkipMode selectSkipMode(Failure failure, boolean isInStep) {
@@ -498,7 +534,8 @@ public final class PoisonRecords {
           decisions.size(),
           stop.point,
           isKnown ? stop.skipMode : SkipMode.UNKNOWN,
-          stop.failure.isUnorderedWrite() ? stop.failure.started() : null);
+          stop.failure.isUnorderedWrite() ? stop.failure.started() : null,
+ stop.outputEnds);
     }
     return decisions.isEmpty() || decisions.getLast().correction() == null
         ? null
