@@ -9,9 +9,13 @@ for a checkpoint. The only running replica could not write one, and the next dec
 **Fix.** A replica without a checkpoint starts from the beginning if its outputs are written logs, or if its journal has no entry of its computed logs. It is then in the state of a stopped replica with an empty disk,
 which has always done that. It remembers the number of decisions at that moment, because it stores entries before its first checkpoint and runs again after each failed callback.
 
-**Open.** A replica that missed a decision and has a checkpoint or computed entries still needs a peer's checkpoint, as does one whose process restarts between its first entry and its first checkpoint.
-If no peer has one and a second replica is down, the shard waits until that one returns or is replaced. Discarding those entries was rejected: they may be a vote for committed output.
+**Replicas with earlier output.** A replica that had missed a decision still needed a peer's checkpoint if it had its own, or any computed entry. Nothing told it whether those entries preceded the record, and they may be a vote for committed output.
+A skip now stores where the stopped replicas' logs ended. A replica whose journal ends no later deletes its checkpoint and starts from the beginning, if the input is retained. It stores the number of decisions that its output agrees with, for its next start.
+
+**Rejected.** Replaying on trial, and copying a checkpoint at the first differing entry: void entries beyond the replay would count as possible votes, and after a restart the difference would stop the replica as not deterministic.
+
+**What remains, by reading.** A replica that has stored output beyond the record, or has missed a corrected jar and has any computed entry, needs a peer's checkpoint. So does one at feature level 4.
 
 **Cost.** A new replica of a shard with decisions replays untruncated input, like that of any other shard, until it finds a copy faster.
 
-**Test.** `DecisionWithoutCheckpointTest`, whose `knownBugReplicaWithComputedEntriesWaitsForACheckpoint` is the expected failure for the open part.
+**Test.** `DecisionWithoutCheckpointTest`.

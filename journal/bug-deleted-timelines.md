@@ -19,11 +19,26 @@ Found by a model-run review of the limits of [forked histories](bug-forked-histo
 One flipped bit in `history-position` let the disk of an abandoned history pass. The name of an empty file now repeats the first position of each timeline, which costs one rename and one sync for each leader.
 A second copy inside the file would not survive its truncation or deletion. Test: `AbandonedHistoryTest.aDiskWithADamagedPositionIsRefusedOnlyIfItIsFromAfterTheBackup`.
 
+## A directory without any position
+
+Case: `abandoned-disk-without-position-is-accepted`. A directory that had lost both copies passed like one of release 0.2.0 or earlier.
+
+**Wrong guess: it cannot be refused,** because a power loss after the first registration leaves the same files. The order of the writes removes that state: a disk now gets its cluster id only once the copy of its position is durable.
+
+**Fix.** The leader refuses a directory with a cluster id and no position, unless its node has registered only with releases that had no feature levels. Such a node stores its position between the two calls of its registration,
+so a crash during an upgrade cannot leave it refused. Until the first call has succeeded, it stores none; otherwise its second start would pass.
+
+**Rejected.** A third copy only moves the case. A flag in the node's record would be encoded at level 4 in the first registrations, and so be lost.
+
+**Cost.** The cluster's own directory is refused too if it loses both copies, or if it is of 0.3.0 or 0.4.0, which wrote one, and that is damaged before its first start with this release. It keeps its data, and the error names both remedies.
+
+**Tests.** `AbandonedHistoryTest.aDiskThatHasLostBothCopiesOfItsPositionIsRefusedAtEachStart`, `aNewDiskIsAcceptedAfterAPowerLossAtAnyTimeOfItsFirstRegistration`, and `ReleasedDataTest` for the upgrades.
+
 ## Still open
 
 | Case | Why |
 |---|---|
 | A cursor that precedes all timelines | No registry of cursors bounds their age. Refusing them would end valid consumers |
-| A directory without a position | Nothing on it tells the histories apart. It is that of an early release, which must open, or it has lost both copies (`abandoned-disk-without-position-is-accepted`). Refusing it would stop all nodes after a power loss that follows their first registration, and emptying it would then lose their data |
+| A directory of 0.2.0 or earlier, at its node's first start with a release from 0.4.0 on | Neither it nor the controllers have anything that tells the histories apart, and it must open |
 | A damaged position of a history that has had no new leader since the backup | The second copy changes only with the timeline. A backup of stopped nodes always has a new one after it |
 | A node that kept running serves old entries until it reaches a restored controller | It cannot tell a restore from an outage of the controllers, during which it must serve |

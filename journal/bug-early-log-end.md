@@ -34,6 +34,29 @@ All three journals ended at the same early offset, which completed the recovery.
 
 **Wrong guess: any restore shows it.** 30 seeds passed, because an ordinary point holds every committed entry, and a replica recovers up to its journal's end.
 
-**What remains, by reading.** If the only two replicas that answer a capture are an empty and a lagging one, the bound itself is too low. No record is lost, because the point has the input.
-
 **Test.** `RestoredLogEndTest.consumerCatchesUpOnlyAfterAllDeliveredRecords`; 3 of its 12 seeds failed.
+
+## A point without a bound
+
+A lead from reading the previous fix, reproduced by a directed simulation. Reading also gave two further cases, and both reproduced.
+
+| Case | Symptom | Cause |
+|---|---|---|
+| One voter is silent at a capture, the other has an empty or old disk, and the third replica lags | After the restore, `hasCaughtUp` was true with 1 of 20 records | The two answers gave too low a bound |
+| A second restore, from a point that was captured before the first one's entries were computed again | 1 of 2 records | The second point lacked the first one's bound |
+| No restore: the voter returns on a snapshot of its last process, and the other voter is silent for 15 s | `hasCaughtUp` without the record | Such a disk is `UNVERIFIED`, not `LOST`, and its recovery ignored a peer that was not live |
+
+**Fix.** An `UNVERIFIED` replica reports no end until it has committed what both peers have stored, or has processed the input that existed at its start.
+At a capture, a replica that is still recovering reports the bound that it knows from its peers and the latest restore, or that it knows none. With fewer than two bounds, the point lists the log in `unboundedLogs`,
+and its restored replicas start as `LOST`.
+
+| Rejected | Why |
+|---|---|
+| No point until two replicas have a bound | The recovery may need journal space, and truncation waits for the point |
+| The greatest offset as the bound | Cursors beyond the point would be accepted, and the bound would delay every later recovery too |
+| An end only from `COMPLETE` replicas | A fused shard with a stopped component may never complete, although its other logs have caught up |
+
+**Cost.** A replica that restarts while a peer is down reports no end until it has processed the input that existed at its start. After a restore from a point without a bound, a poison record in that input needs a corrected jar,
+because it may have been delivered. Cursors beyond what the answering replicas held are still refused, with the offer of an earlier one. A point of feature level 4 cannot list the logs.
+
+**Tests.** `RestoredLogEndTest.consumerCatchesUpOnlyAfterRecordsThatNoAnsweringReplicaHeld` and `consumerCatchesUpOnlyAfterAllDeliveredRecordsAfterASecondRestore`, whose five cases failed, and the `OLD` disks of `ConsumerBoundsTest`, of which one failed.

@@ -44,9 +44,24 @@ Found by reading during that fix, and reproduced by a directed simulation.
 
 **Cost.** While a replica of a sink's shard is down or recovering, each query takes 60 ms and a commit longer, and fails without the controllers or during their election.
 
-**What remains.** If the reader and all three replicas miss two successive moves, the two spares commit without them, and the three still report the earlier end.
-A plain partition of all three does not show it, because nothing moves then; one must stay live while it receives no metadata.
-Asking the leader in each query would close the gap, but lookups would then always need the controllers.
-The recommended fix: the leader moves a second replica only after a remaining one has reported that it knows the first move, and replies name the placement that their sender knows.
+**Test.** `StalePlacementTest.doesNotCatchUpAtTheEndOfFormerReplicas`; its three seeds failed.
 
-**Test.** `StalePlacementTest.doesNotCatchUpAtTheEndOfFormerReplicas`; its three seeds failed. `knownBugCatchesUpAtTheEndOfThreeFormerReplicas` shows what remains.
+## Two missed moves
+
+**Symptom.** The reader and all three replicas missed two successive moves. The two spares committed without them, and the three still reported the earlier end.
+A plain partition of all three does not show it, because nothing moves then; one must stay live while it receives no metadata.
+
+**Fix.** A move stores the `previousNodes`, and no further replica moves until one of them has reported a metadata version that includes it. Each reply names the version of the placement that its sender knows,
+and three replies suffice only if none is later than the reader's. So after one move, each quorum has a former replica that knows of it, and before a second move, one of the three knows the first.
+
+| Rejected | Why |
+|---|---|
+| Asking the leader in each query | Lookups would always need the controllers |
+| Keeping the acknowledgement in the leader's memory | A later leader could not replace two replicas that have died long after the move |
+
+**Wrong guess: the third replica only needs to miss the second move.** That test passed without the fix, because the replica committed the record with the first spare. It must also lag.
+
+**Cost.** A second commit for each move, which delays the shard's next move by up to 2 s, and a version in each heartbeat. If all three previous nodes fail before one has reported, the shard's other replicas are replaced only after one of them has been started, also on an empty disk.
+Feature level 4 stores neither fact.
+
+**Tests.** `doesNotCatchUpAtTheEndOfThreeFormerReplicas` and `movesNoSecondReplicaUntilAFormerOneKnowsOfTheFirstMove`; all four cases failed.
