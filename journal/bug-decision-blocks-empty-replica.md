@@ -18,4 +18,5 @@ A skip now stores where the stopped replicas' logs ended. A replica whose journa
 
 **Cost.** A new replica of a shard with decisions replays untruncated input, like that of any other shard, until it finds a copy faster.
 
-**Test.** `DecisionWithoutCheckpointTest`.
+**Test.** `DecisionWithoutCheckpointTest`. Its first reproduction of the second case dropped the requests for manifests. That was no shard without checkpoints: the peers had them, and the input was truncated, so waiting was right.
+It now drops the stopped replicas' votes, and its three cases fail without the fix.

@@ -1,5 +1,6 @@
 package io.sealflow.system;
 
+import io.sealflow.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Component;
@@ -11,7 +12,6 @@ import io.sealflow.api.State;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.math.RoundingMode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -62,6 +62,12 @@ class JdkEnumHashTest {
           RoundingMode.values());
     }
 
+    static String formatOrders() {
+      return streamConstants()
+          .map(constants -> new HashSet<>(List.of(constants)).toString())
+          .collect(Collectors.joining());
+    }
+
     @Override
     public void configure(Configuration configuration) {
       output = configuration.getOutput("out");
@@ -70,9 +76,7 @@ class JdkEnumHashTest {
 
     @Override
     public void onRecord(Row row, State state) {
-      Stream<String> orders =
-          streamConstants().map(constants -> new HashSet<>(List.of(constants)).toString());
-      output.setString(text, orders.collect(Collectors.joining())).emit();
+      output.setString(text, formatOrders()).emit();
     }
   }
 
@@ -87,19 +91,22 @@ class JdkEnumHashTest {
     }
   }
 
-  @Test
-  void runEmitsTheOrderOfDeclaration() throws Exception {
-    Path pipeline = Files.writeString(directory.resolve("pipeline.yaml"), PIPELINE);
-    Path events = Files.writeString(directory.resolve("events.jsonl"), "{\"id\": 1}\n");
-    Path results = directory.resolve("results");
+  /** Runs a command, and prints the orders when that ends the process. */
+  public static final class CommandWithOrders {
+    private CommandWithOrders() {}
 
-    try (ChildProcess run =
-        ChildProcess.startSealflow(
-            directory, "run", pipeline, "--input", "events=" + events, "--output", results)) {
-      CommandResult result = run.waitForExit();
-      assertThat(result.status()).as(result.error()).isZero();
+    public static void main(String[] arguments) {
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> System.out.println(EnumOrders.formatOrders())));
+      Main.main(arguments);
     }
+  }
 
-    assertThat(results.resolve("orders.out.jsonl")).content().contains(EXPECTED_TEXT);
+  @Test
+  void commandsHaveTheOrderOfDeclaration() throws Exception {
+    try (ChildProcess command =
+        ChildProcess.startJava(directory, CommandWithOrders.class.getName(), "--help")) {
+      assertThat(command.waitForExit().output()).contains(EXPECTED_TEXT);
+    }
   }
 }
