@@ -28,6 +28,8 @@ Case: `abandoned-disk-without-position-is-accepted`. A directory that had lost b
 **Fix.** The leader refuses a directory with a cluster id and no position, unless its node has registered only with releases that had no feature levels. Such a node stores its position between the two calls of its registration,
 so a crash during an upgrade cannot leave it refused. Until the first call has succeeded, it stores none; otherwise its second start would pass.
 
+**Failed attempt.** The first version waited for the metadata to name that position, but a node follows the metadata only after its registration. No node of 0.1.0 or 0.2.0 joined in `ReleasedDataTest`. The first reply now has the position.
+
 **Rejected.** A third copy only moves the case. A flag in the node's record would be encoded at level 4 in the first registrations, and so be lost.
 
 **Cost.** The cluster's own directory is refused too if it loses both copies, or if it is of 0.3.0 or 0.4.0, which wrote one, and that is damaged before its first start with this release. It keeps its data, and the error names both remedies.

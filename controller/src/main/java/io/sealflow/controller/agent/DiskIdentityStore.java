@@ -48,8 +48,8 @@ final class DiskIdentityStore {
   private boolean isCopyDurable;
   private @Nullable Runnable onCopyDurable;
 
-  /** While the leader has yet to accept a disk that lacks its position, the one to store then. */
-  private @Nullable HistoryPosition deferredPosition;
+  /** A disk that lacks its position gets none before its check, or its next start would pass. */
+  private boolean isAwaitingAcceptance;
 
   DiskIdentityStore(EventLoop loop, Disk disk) {
     this.disk = disk;
@@ -61,7 +61,7 @@ final class DiskIdentityStore {
         disk.listNames().stream().filter(COPY_SYNTAX.asMatchPredicate()).findFirst().orElse(null);
     disk.syncDirectory(copyName == null ? () -> {} : this::handleDurableCopy);
     position = readPosition();
-    deferredPosition = getIdentity().lacksPosition() ? position : null;
+    isAwaitingAcceptance = getIdentity().lacksPosition();
     syncThrottle = new Throttle(loop, SYNC_INTERVAL, this::syncPosition);
   }
 
@@ -70,18 +70,22 @@ final class DiskIdentityStore {
   }
 
   /**
-   * Records that the leader has accepted the disk. If it lacked its position, {@code onAccepted}
-   * runs only once one is durable, because it is refused without one after its next registration.
+   * Records that the leader has accepted the disk.
+   *
+   * @param firstPosition null, or the position for a disk that lacks one. {@code onAccepted} runs
+   *     only once that is durable, because the disk needs one after its next registration
    */
-  void acceptDisk(Runnable onAccepted) {
-    HistoryPosition latest = deferredPosition;
-    if (latest == null) {
-      onAccepted.run();
-      return;
+  void acceptDisk(@Nullable HistoryPosition firstPosition, Runnable onAccepted) {
+    isAwaitingAcceptance = false;
+    if (firstPosition != null) {
+      advancePosition(firstPosition);
     }
-    deferredPosition = null;
-    runAfterDurableCopy(onAccepted);
-    advancePosition(latest);
+    // A full disk stores no copy, and must register to free its space.
+    if (firstPosition == null || copyName == null) {
+      onAccepted.run();
+    } else {
+      runAfterDurableCopy(onAccepted);
+    }
   }
 
   void storeClusterId(long registeredId) {
@@ -113,11 +117,7 @@ final class DiskIdentityStore {
 
   /** Writes {@code latest} unless it is outdated. A new timeline is synced without a delay. */
   void advancePosition(HistoryPosition latest) {
-    if (deferredPosition != null) {
-      deferredPosition = latest;
-      return;
-    }
-    if (latest.version() <= position.version()) {
+    if (isAwaitingAcceptance || latest.version() <= position.version()) {
       return;
     }
     boolean isNewTimeline = !latest.timeline().equals(position.timeline());

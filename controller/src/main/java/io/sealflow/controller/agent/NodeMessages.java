@@ -1,5 +1,6 @@
 package io.sealflow.controller.agent;
 
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.NodeLoad;
@@ -49,8 +50,18 @@ public final class NodeMessages implements MessageCatalog {
    *
    * @param refusal why the node must stop, or null. It is a reply, which follows a commit, so that
    *     a deposed leader with outdated metadata stops no node.
+   * @param position for an accepted disk that lacks its position, the one to store before the next
+   *     call
    */
-  public record Registration(long clusterId, long incarnation, @Nullable String refusal) {}
+  public record Registration(
+      long clusterId,
+      long incarnation,
+      @Nullable String refusal,
+      @SinceRevision(value = 5, isOptional = true) @Nullable HistoryPosition position) {
+    public Registration(long clusterId, long incarnation, @Nullable String refusal) {
+      this(clusterId, incarnation, refusal, null);
+    }
+  }
 
   /** Reports on their way to the leader. {@code hopCount} ends a transient routing cycle. */
   @MessageType(id = 241)

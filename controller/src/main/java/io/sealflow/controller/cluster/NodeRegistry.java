@@ -1,5 +1,6 @@
 package io.sealflow.controller.cluster;
 
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.controller.agent.NodeMessages.NodeReport;
 import io.sealflow.controller.agent.NodeMessages.RegisterNode;
 import io.sealflow.controller.agent.NodeMessages.Registration;
@@ -148,7 +149,9 @@ public final class NodeRegistry {
       transaction.put(new ClusterIdentity(clusterId));
     }
     if (node != null && node.incarnation() != request.previousIncarnation()) {
-      return new Registration(clusterId, node.incarnation(), null);
+      HistoryPosition position =
+          request.disk().lacksPosition() ? HistoryPosition.getLatest(metadata) : null;
+      return new Registration(clusterId, node.incarnation(), null, position);
     }
     transaction.put(
         new NodeRecord(
