@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.worker.computed.ComputedLogMessages.Votes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.BatchBuilder;
@@ -8,6 +7,7 @@ import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
+import io.sealflow.worker.computed.ComputedLogMessages.Votes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;

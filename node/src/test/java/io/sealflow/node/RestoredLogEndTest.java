@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.ConsumerOptions;
@@ -19,6 +18,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -131,7 +131,9 @@ class RestoredLogEndTest {
     assertThat(readUntilCaughtUp(openConsumers(List.of("numbered")))).containsOnly(EVENT_COUNT);
   }
 
-  /** The first restore point bounds the delivered entries, and no replica has them at the second. */
+  /**
+   * The first restore point bounds the delivered entries, and no replica has them at the second.
+   */
   @Test
   void consumerCatchesUpOnlyAfterAllDeliveredRecordsAfterASecondRestore() {
     cluster = createSeparateNodes(1);

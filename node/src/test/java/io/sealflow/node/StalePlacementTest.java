@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.feed.FeedMessages;
 import static io.sealflow.node.CopyPipeline.PRODUCER;
 import static io.sealflow.node.CopyPipeline.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.protocol.control.MetadataMessages;
 import io.sealflow.protocol.env.NodeRole;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedClient;
@@ -105,8 +105,10 @@ class StalePlacementTest {
     assertThat(produceAndRead()).containsExactly(0L, 1L);
   }
 
-  /** {@code staleNodes} get no input, and neither they nor the reader get metadata. Only the reader
-   * receives messages from {@code silentNodes}. */
+  /**
+   * {@code staleNodes} get no input, and neither they nor the reader get metadata. Only the reader
+   * receives messages from {@code silentNodes}.
+   */
   private void withholdMetadata(List<Integer> staleNodes, List<Integer> silentNodes) {
     int readerAddress = readerProcess.getAddress();
     simulation

@@ -17,7 +17,8 @@ class RunFileWriterTest {
   @Test
   void largeEntryIsCopiedOnce() {
     Entry entry = new Entry();
-    entry.readEntry(Entry.encodeEntry(new byte[8], new byte[VALUE_BYTES], SortedStore.NO_EXPIRY), 0);
+    entry.readEntry(
+        Entry.encodeEntry(new byte[8], new byte[VALUE_BYTES], SortedStore.NO_EXPIRY), 0);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Disk discardingDisk = createStub(Disk.class, createStub(DiskFile.class, null));
 

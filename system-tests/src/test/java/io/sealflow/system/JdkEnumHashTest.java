@@ -1,6 +1,5 @@
 package io.sealflow.system;
 
-import io.sealflow.cli.Main;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Component;
@@ -9,6 +8,7 @@ import io.sealflow.api.Output;
 import io.sealflow.api.OutputField;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.cli.Main;
 import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.math.RoundingMode;

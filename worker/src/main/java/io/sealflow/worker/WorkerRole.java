@@ -1,6 +1,5 @@
 package io.sealflow.worker;
 
-import java.util.OptionalLong;
 import io.sealflow.logclient.feed.Feeds;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.archive.Archive;
@@ -51,6 +50,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.metadata.HistoryPosition;
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
@@ -12,10 +10,12 @@ import io.sealflow.protocol.log.EventTimeBound;
 import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.log.MarkPosition;
 import io.sealflow.protocol.metadata.DiskIdentity;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.wire.SoftwareRelease;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

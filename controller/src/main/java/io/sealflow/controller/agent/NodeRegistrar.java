@@ -83,7 +83,8 @@ final class NodeRegistrar {
 
   private void handleRegistration(Registration registration) {
     if (registration.incarnation() != context.incarnation()) {
-      identityStore.acceptDisk(registration.position(), () -> registerNode(registration.incarnation()));
+      identityStore.acceptDisk(
+          registration.position(), () -> registerNode(registration.incarnation()));
       return;
     }
     identityStore.storeClusterId(registration.clusterId());

@@ -1,7 +1,5 @@
 package io.sealflow.controller.archive;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.shard.ShardRepairCheck;
 import io.sealflow.controller.store.MetadataStore;
@@ -37,7 +35,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -134,7 +134,13 @@ final class PointCapture {
                   .entrySet()
                   .removeIf(end -> end.getValue() <= logEnds.getOrDefault(end.getKey(), 0L));
               return new State(
-                  timeMillis, captured, logEnds, deliveredEnds, List.copyOf(unboundedLogs), producerStates, checkpoints);
+                  timeMillis,
+                  captured,
+                  logEnds,
+                  deliveredEnds,
+                  List.copyOf(unboundedLogs),
+                  producerStates,
+                  checkpoints);
             });
   }
 

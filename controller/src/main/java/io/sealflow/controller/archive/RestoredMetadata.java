@@ -101,7 +101,7 @@ final class RestoredMetadata {
             getOutputEnds(),
             warnings,
             loop.getWallClockMillis(),
- point.unboundedLogs()));
+            point.unboundedLogs()));
     var downloads =
         new PendingDownloads(
             point.getKey(),

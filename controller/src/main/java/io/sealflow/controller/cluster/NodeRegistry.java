@@ -1,6 +1,5 @@
 package io.sealflow.controller.cluster;
 
-import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.controller.agent.NodeMessages.NodeReport;
 import io.sealflow.controller.agent.NodeMessages.RegisterNode;
 import io.sealflow.controller.agent.NodeMessages.Registration;
@@ -24,6 +23,7 @@ import io.sealflow.protocol.log.LogDependency;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.ControllerSet;
+import io.sealflow.protocol.metadata.HistoryPosition;
 import io.sealflow.protocol.metadata.HistorySummary;
 import io.sealflow.protocol.metadata.NodeRecord;
 import java.util.Comparator;

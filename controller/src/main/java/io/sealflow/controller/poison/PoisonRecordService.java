@@ -164,7 +164,8 @@ public final class PoisonRecordService {
                 .anyMatch(stop -> stop.record().equals(record) && stop.isIncludedIn(switchPoint));
     Correction correction =
         new Correction(request.fingerprint(), request.chunkCount(), switchPoint);
-    return new Decision(record, nodes, correction, null, isIncluded, null, mayBeCommitted, List.of());
+    return new Decision(
+        record, nodes, correction, null, isIncluded, null, mayBeCommitted, List.of());
   }
 
   private void requireCompatibleJars(ShardPlacement placement, CorrectShards request) {

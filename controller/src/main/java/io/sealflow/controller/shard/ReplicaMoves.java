@@ -37,8 +37,9 @@ final class ReplicaMoves {
   }
 
   /**
-   * Returns whether the latest move is acknowledged, and both peers of the replica on {@code nodeId} have a usable checkpoint. A shard
-   * without input never takes one, so it qualifies once its latest move is old.
+   * Returns whether the latest move is acknowledged, and both peers of the replica on {@code
+   * nodeId} have a usable checkpoint. A shard without input never takes one, so it qualifies once
+   * its latest move is old.
    */
   boolean canMove(ShardPlacement placement, int nodeId) {
     List<ShardReports.Report> peers = getHealthyPeers(placement, nodeId);
@@ -107,6 +108,11 @@ final class ReplicaMoves {
                 .filter(formerId -> formerId != targetId)
                 .toList();
     transaction.put(
-        new ShardPlacement(placement.stage(), placement.shard(), List.copyOf(nodes), formerNodes, placement.nodes()));
+        new ShardPlacement(
+            placement.stage(),
+            placement.shard(),
+            List.copyOf(nodes),
+            formerNodes,
+            placement.nodes()));
   }
 }

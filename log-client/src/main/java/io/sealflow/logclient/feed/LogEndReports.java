@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Neither a roll nor a shard's move fences the former replicas, so they and the reader may all
  * have missed it. The leader must therefore confirm the replicas, unless all those of a computed
- * log know of no later placement, or a writer excludes a roll while a quorum of its voters excludes a recovery.
+ * log know of no later placement, or a writer excludes a roll while a quorum of its voters excludes
+ * a recovery.
  */
 final class LogEndReports {
   /** A replica's highest committed offset, and its lowest stored offset and epoch. */

@@ -1,6 +1,5 @@
 package io.sealflow.node.archive;
 
-import java.util.OptionalLong;
 import io.sealflow.logclient.control.ControllerClient;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveMessages.CommittedState;
@@ -20,6 +19,7 @@ import io.sealflow.protocol.topology.Topology;
 import io.sealflow.worker.WorkerRole;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the archive that runs on each node that stores logs or checkpoints. */

@@ -1,12 +1,12 @@
 package io.sealflow.protocol.archive;
 
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.wire.Message;
 import io.sealflow.protocol.wire.MessageCatalog;
 import io.sealflow.protocol.wire.MessageType;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +74,11 @@ public final class ArchiveMessages implements MessageCatalog {
    *     {@code storedOffset}, with a disk that it has lost
    */
   public record ReplicaEnd(
-      LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset,
+      LogId log,
+      long segmentNumber,
+      boolean isIntact,
+      long storedOffset,
+      long committedOffset,
       @SinceRevision(value = 5, isOptional = true) boolean mayLackVotes) {
     public ReplicaEnd(
         LogId log, long segmentNumber, boolean isIntact, long storedOffset, long committedOffset) {

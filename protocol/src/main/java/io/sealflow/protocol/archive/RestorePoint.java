@@ -1,10 +1,10 @@
 package io.sealflow.protocol.archive;
 
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.log.LogMessages;
 import io.sealflow.protocol.metadata.HistoryPosition;
+import io.sealflow.protocol.wire.SinceRevision;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -44,7 +44,7 @@ public record RestorePoint(
     List<EntryObject> entries,
     List<ArchivedCheckpoint> checkpoints,
     List<SourceHistory> sources,
- @SinceRevision(value = 5, isOptional = true) List<LogId> unboundedLogs) {
+    @SinceRevision(value = 5, isOptional = true) List<LogId> unboundedLogs) {
 
   public String getKey() {
     return ArchiveKeys.RESTORE_POINTS + id;

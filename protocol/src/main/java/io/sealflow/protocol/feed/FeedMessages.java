@@ -184,8 +184,8 @@ public final class FeedMessages implements MessageCatalog {
    * the end of the entries that the server may have acknowledged.
    *
    * @param stoppedEndOffsets null, or {@code endOffsets} with the ends of stopped replicas too
-   * @param epochs the latest epoch that the server knows as a replica of each written log, or
-   *     its {@link LogLocator#getShardPlacementVersion} of a computed one
+   * @param epochs the latest epoch that the server knows as a replica of each written log, or its
+   *     {@link LogLocator#getShardPlacementVersion} of a computed one
    * @param writerSegments the number of the segment that the server writes and has not asked to
    *     leave, or 0
    */

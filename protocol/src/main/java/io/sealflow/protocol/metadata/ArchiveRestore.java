@@ -29,7 +29,7 @@ public record ArchiveRestore(
     List<LogPosition> outputEnds,
     List<String> warnings,
     @SinceRevision(5) long restoreMillis,
- @SinceRevision(5) List<LogId> unboundedLogs)
+    @SinceRevision(5) List<LogId> unboundedLogs)
     implements MetadataRecord {
   /** The lowest feature level of a restored cluster, which stores {@link RestoredPosition}s. */
   public static final int MIN_FEATURE_LEVEL = 5;

@@ -1,8 +1,8 @@
 package io.sealflow.protocol.metadata;
 
+import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.id.LogPosition;
-import io.sealflow.protocol.id.GroupPosition;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.wire.SinceRevision;
 import java.util.Arrays;

@@ -16,8 +16,11 @@ import java.util.stream.Stream;
  *     move hold the ends of the shard's logs.
  */
 public record ShardPlacement(
-    int stage, int shard, List<Integer> nodes, @SinceRevision(3) List<Integer> formerNodes,
- @SinceRevision(value = 5, isOptional = true) List<Integer> previousNodes)
+    int stage,
+    int shard,
+    List<Integer> nodes,
+    @SinceRevision(3) List<Integer> formerNodes,
+    @SinceRevision(value = 5, isOptional = true) List<Integer> previousNodes)
     implements MetadataRecord {
   public ShardPlacement(int stage, int shard, List<Integer> nodes) {
     this(stage, shard, nodes, List.of(), List.of());

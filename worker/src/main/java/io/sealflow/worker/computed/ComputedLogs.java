@@ -1,6 +1,5 @@
 package io.sealflow.worker.computed;
 
-import java.util.OptionalLong;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.Peer;
 import io.sealflow.protocol.id.LogId;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.sealflow.worker.poison;
 
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.id.PoisonRecord;
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.worker.checkpoint.CheckpointStore;
 import java.util.List;
 import java.util.Objects;
@@ -57,14 +57,19 @@ public final class FailureFile {
   }
 
   void setFailure(@Nullable Failure failure) {
-    writeContents(new Contents(failure, List.of(), 0, contents.failedWrites, contents.followedDecisionCount));
+    writeContents(
+        new Contents(failure, List.of(), 0, contents.failedWrites, contents.followedDecisionCount));
   }
 
   void setRecoveredIncarnation(long incarnation) {
     if (contents.failure != null && contents.recoveredIncarnation != incarnation) {
       writeContents(
           new Contents(
-              contents.failure, contents.otherRecords, incarnation, contents.failedWrites, contents.followedDecisionCount));
+              contents.failure,
+              contents.otherRecords,
+              incarnation,
+              contents.failedWrites,
+              contents.followedDecisionCount));
     }
   }
 
@@ -74,7 +79,8 @@ public final class FailureFile {
             contents.failure,
             appendElement(contents.otherRecords, record),
             contents.recoveredIncarnation,
-            contents.failedWrites, contents.followedDecisionCount));
+            contents.failedWrites,
+            contents.followedDecisionCount));
   }
 
   /** Returns false if {@code write} was known to fail. */
@@ -87,7 +93,8 @@ public final class FailureFile {
             contents.failure,
             contents.otherRecords,
             contents.recoveredIncarnation,
-            appendElement(contents.failedWrites, write), contents.followedDecisionCount));
+            appendElement(contents.failedWrites, write),
+            contents.followedDecisionCount));
     return true;
   }
 

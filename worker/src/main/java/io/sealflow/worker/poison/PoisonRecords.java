@@ -1,7 +1,5 @@
 package io.sealflow.worker.poison;
 
-import io.sealflow.protocol.id.LogId;
-import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.logclient.writer.LogWriter;
 import io.sealflow.protocol.control.ShardStatus.PoisonStop;
 import io.sealflow.protocol.control.ShardStatus.SkipMode;
@@ -9,6 +7,8 @@ import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.PoisonRecordException;
+import io.sealflow.protocol.id.LogId;
+import io.sealflow.protocol.id.LogPosition;
 import io.sealflow.protocol.id.PoisonRecord;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.metadata.PoisonDecisions.InputPoint;
@@ -154,7 +154,9 @@ public final class PoisonRecords {
     return countFollowedDecisions(journal) == context.getPoisonDecisions().size();
   }
 
-  /** Output that precedes a record agrees with its decision, also if the replica has missed that. */
+  /**
+   * Output that precedes a record agrees with its decision, also if the replica has missed that.
+   */
   private int countFollowedDecisions(Journal journal) {
     List<Decision> all = context.getPoisonDecisions();
     int count = Math.max(followedDecisionCount, file.getContents().followedDecisionCount());
@@ -455,7 +457,8 @@ public final class PoisonRecords {
     return IntStream.range(0, logs.size())
         .mapToObj(
             index ->
-                new LogPosition(logs.get(index), run.getOutputs().get(index).getPosition().offset()))
+                new LogPosition(
+                    logs.get(index), run.getOutputs().get(index).getPosition().offset()))
         .toList();
   }
 
@@ -535,7 +538,7 @@ public final class PoisonRecords {
           stop.point,
           isKnown ? stop.skipMode : SkipMode.UNKNOWN,
           stop.failure.isUnorderedWrite() ? stop.failure.started() : null,
- stop.outputEnds);
+          stop.outputEnds);
     }
     return decisions.isEmpty() || decisions.getLast().correction() == null
         ? null

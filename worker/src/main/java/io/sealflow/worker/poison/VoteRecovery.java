@@ -1,8 +1,7 @@
 package io.sealflow.worker.poison;
 
-import io.sealflow.protocol.metadata.ArchiveRestore;
-import java.util.Collections;
 import io.sealflow.protocol.env.EventLoop;
+import io.sealflow.protocol.metadata.ArchiveRestore;
 import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.topology.Stage;
 import io.sealflow.worker.checkpoint.CheckpointStore;
@@ -11,6 +10,7 @@ import io.sealflow.worker.computed.VoteHistory;
 import io.sealflow.worker.shard.Frontier;
 import io.sealflow.worker.shard.OutputLog;
 import io.sealflow.worker.shard.ShardContext;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
