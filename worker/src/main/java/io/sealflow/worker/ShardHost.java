@@ -367,12 +367,8 @@ final class ShardHost implements ShardContext.Listener, StateTransfer.Owner {
   }
 
   private void startReplica() {
-    ShardProgram selected = poisonRecords.selectProgram(pipeline, resources.journal());
-    if (selected == null && poisonRecords.canReproduceOutput(resources.journal())) {
-      // Only the checkpoint may be void, and the peers may have none.
-      transfer.deleteOwnCheckpoint();
-      selected = poisonRecords.selectProgram(pipeline, resources.journal());
-    }
+    ShardProgram selected =
+        poisonRecords.selectProgram(pipeline, resources.journal(), transfer::deleteOwnCheckpoint);
     Manifest manifest = store.getManifest();
     hasVoidOutput = selected == null;
     program = selected == null ? program : libraries.applyTo(selected);

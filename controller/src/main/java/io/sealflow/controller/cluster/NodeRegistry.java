@@ -128,14 +128,7 @@ public final class NodeRegistry {
     NodeRecord node = metadata.getNode(spec.id());
     // Only a release without feature levels can have left a registered disk without a position.
     if (request.disk().lacksPosition() && (node == null || node.release() != null)) {
-      return new Registration(
-          clusterId,
-          0,
-          ("the data directory of node %s has no valid 'history-position', so it may be of a history"
-                  + " that the controllers lack, as after a restore. Move this directory away and"
-                  + " start the node on an empty one. If it is certain to be the node's latest"
-                  + " directory, or of the controllers' backup, delete 'cluster-id' in it instead")
-              .formatted(spec.name()));
+      return new Registration(clusterId, 0, describeMissingPosition(spec.name()));
     }
     for (LogDependency dependency : request.dependencies()) {
       if (dependency.isLostIn(metadata.getWrittenLog(dependency.log()))) {
@@ -196,6 +189,14 @@ public final class NodeRegistry {
       return NodeRole.INGEST;
     }
     return null;
+  }
+
+  private static String describeMissingPosition(String nodeName) {
+    return ("the data directory of node %s has no valid 'history-position', so it may be of a history"
+            + " that the controllers lack, as after a restore. Move this directory away and start"
+            + " the node on an empty one. If it is certain to be the node's latest directory, or of"
+            + " the controllers' backup, delete 'cluster-id' in it instead")
+        .formatted(nodeName);
   }
 
   private Done recordStop(AnnounceStop request, Transaction transaction) {

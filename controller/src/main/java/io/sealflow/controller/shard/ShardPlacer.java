@@ -88,7 +88,7 @@ public final class ShardPlacer {
         placeVersion(topology, versions.getActive(), transaction);
       }
     } else if (!metadata.isSwitching()) {
-      placements.forEach(placement -> replaceReplica(placement, loads, transaction));
+      placements.forEach(placement -> updatePlacement(placement, loads, transaction));
       if (transaction.isEmpty()) {
         slowReplicas.runRound(placements, loads, transaction);
       }
@@ -102,7 +102,7 @@ public final class ShardPlacer {
             placement ->
                 metadata.getShardState(placement.stage(), placement.shard())
                     == PipelineVersion.State.RETIRED)
-        .forEach(placement -> replaceReplica(placement, loads, transaction));
+        .forEach(placement -> updatePlacement(placement, loads, transaction));
     if (!transaction.isEmpty()) {
       // A move must not take a checkpoint from the shards that a replacement restores.
       transaction.require(Replacement.KEY);
@@ -144,17 +144,19 @@ public final class ShardPlacer {
         .placeShards(resharding.stages(), _ -> shards);
   }
 
-  private void replaceReplica(
+  private void updatePlacement(
       ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
     if (!placement.previousNodes().isEmpty()) {
       if (reports.isMoveAcknowledged(placement)) {
         transaction.put(placement.withoutPreviousNodes());
       }
-      return;
+    } else if (!formerReplicas.updatePlacement(placement, loads, transaction)) {
+      replaceReplica(placement, loads, transaction);
     }
-    if (formerReplicas.updatePlacement(placement, loads, transaction)) {
-      return;
-    }
+  }
+
+  private void replaceReplica(
+      ShardPlacement placement, WorkerLoads loads, Transaction transaction) {
     for (int nodeId : placement.nodes()) {
       NodeRecord node = Objects.requireNonNull(metadata.getNode(nodeId));
       boolean isRetired =

@@ -140,18 +140,28 @@ public final class PoisonRecords {
     isVerificationDue = false;
   }
 
-  /** Returns the program for the stored checkpoint, or null if its state or output may be void. */
-  public @Nullable ShardProgram selectProgram(CompiledPipeline deployed, Journal journal) {
+  /**
+   * Returns the program for the stored checkpoint, or null if the replica must copy a peer's.
+   *
+   * @param deleteCheckpoint runs if only the checkpoint may be void, and not the stored output. The
+   *     replica then starts from the beginning, because its peers may have no checkpoint
+   */
+  public @Nullable ShardProgram selectProgram(
+      CompiledPipeline deployed, Journal journal, Runnable deleteCheckpoint) {
+    ShardProgram program = selectStoredProgram(deployed, journal);
+    if (program != null || countFollowedDecisions(journal) < context.getPoisonDecisions().size()) {
+      return program;
+    }
+    deleteCheckpoint.run();
+    return selectStoredProgram(deployed, journal);
+  }
+
+  private @Nullable ShardProgram selectStoredProgram(CompiledPipeline deployed, Journal journal) {
     if (store.getManifest() == null) {
       followedDecisionCount = countFollowedDecisions(journal);
       file.setFollowedDecisionCount(followedDecisionCount);
     }
     return ShardProgram.select(context, deployed, store.getManifest(), followedDecisionCount);
-  }
-
-  /** Returns whether a run from the beginning of the input would reproduce all stored output. */
-  public boolean canReproduceOutput(Journal journal) {
-    return countFollowedDecisions(journal) == context.getPoisonDecisions().size();
   }
 
   /**
