@@ -38,8 +38,15 @@ The shard's own run only hashes those logs (`FollowingLog`), and takes them over
   so `amount_profile` keeps its own feed. Its skips also select among unordered writes, which a second run would have to agree on.
 - A failure costs the others a restore and the replay since the checkpoint. The partial run takes no checkpoint, so after a restart it replays the whole outage.
 - During the replay after the repair, the worker holds the shard's state twice.
-- If both components fail, the alarm names the second, but its record is reported only once the first is repaired.
+- If both components fail, the second can be skipped only once the first is repaired; see [below](#the-second-failure).
 
 `FusedComponentsTest` has directed cases, and `simulate --poison` a fused pair with timers.
 Two of its seeds stalled for up to 48 s at the switch point of a corrected jar. The first guess, that the other component's log suspended the checkpoint, was wrong: the running shards took the
 pool of checkpoint buffers at every tick. That checkpoint now ignores the pool.
+
+## The second failure
+
+A model-run review found that the alarm named a second failed component, but not its record, so an operator corrected one fault and only then learned of the next.
+The partial run knew the reason, and only logged it. The alarm now includes it. `FusedComponentsTest.alarmNamesTheRecordsOfBothComponents` failed without that.
+
+**Open.** The reason is not stored, so after a restart the alarm only names the component (`knownBugRestartLosesTheRecordOfTheSecondComponent`). And the second record gets no id for `skip-record`: a skip needs the shard's own run to stop at the record and to verify its logs, which a partial run cannot do. Neither was tried.

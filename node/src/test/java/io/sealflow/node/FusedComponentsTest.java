@@ -2,6 +2,7 @@ package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.api.Component;
 import io.sealflow.api.Configuration;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,9 @@ class FusedComponentsTest extends PoisonFixture {
           release: prefix
           paths: [{from: events, to: out, label: OW, gate: [bucket]}]
       """;
+
+  private static final Predicate<String> NAMES_SECOND_RECORD =
+      alarm -> alarm.matches(".*component 'second' overflowed.*\\b35\\b.*");
 
   /** By component, the id on which release 1 fails. */
   private static final Map<String, Long> FAILING_IDS = new ConcurrentHashMap<>();
@@ -146,6 +151,28 @@ class FusedComponentsTest extends PoisonFixture {
 
     assertNumbers("second", 49);
     assertRejoined();
+  }
+
+  @Test
+  void alarmNamesTheRecordsOfBothComponents() {
+    FAILING_IDS.put("second", 35L);
+    stopFirstComponent();
+    sendHour(3);
+
+    assertThat(getAlarms()).hasSize(3).allMatch(NAMES_SECOND_RECORD);
+  }
+
+  /** An expected failure; see journal/fused-components.md. */
+  @Test
+  void knownBugRestartLosesTheRecordOfTheSecondComponent() {
+    alarmNamesTheRecordsOfBothComponents();
+
+    getWorkers().forEach(SimulatedNode::restart);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(getAlarms()).hasSize(3);
+    assumeTrue(
+        getAlarms().stream().allMatch(NAMES_SECOND_RECORD), "expected failure: " + getAlarms());
   }
 
   /** The log of {@code second} is then ahead of the own run, and no partial run reproduces it. */

@@ -12,6 +12,7 @@ import io.sealflow.worker.shard.OutputPosition;
 import io.sealflow.worker.shard.ShardContext;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,6 +50,10 @@ final class ComponentIsolation implements ReplacedLogs {
   private final PoisonRecords poisonRecords;
   private final List<String> outputComponents;
   private final List<FollowingLog> followingLogs = new ArrayList<>();
+
+  /** Why the partial runs of this process have given up the other components of the contents. */
+  private final Set<String> failureReasons = new LinkedHashSet<>();
+
   private @Nullable Contents contents;
   private @Nullable PartialRun run;
 
@@ -78,8 +83,12 @@ final class ComponentIsolation implements ReplacedLogs {
     }
     List<String> names = new ArrayList<>(getContents().otherComponents);
     names.remove(getContents().failedComponent);
-    return names.isEmpty()
-        ? ""
+    if (names.isEmpty()) {
+      return "";
+    }
+    return !failureReasons.isEmpty()
+        ? ". The components %s have stopped too, and can be remedied once this one is resolved: %s"
+            .formatted(names, String.join("; ", failureReasons))
         : ". The components %s have stopped too; their causes are reported once this one is resolved"
             .formatted(names);
   }
@@ -151,6 +160,7 @@ final class ComponentIsolation implements ReplacedLogs {
       return false;
     }
     addOtherComponents(run.getFailedComponents());
+    failureReasons.add(run.getFailureReason());
     close();
     return true;
   }
@@ -209,6 +219,9 @@ final class ComponentIsolation implements ReplacedLogs {
 
   /** The file only saves work, so it is not synced. */
   private void setContents(Contents newContents) {
+    if (newContents.otherComponents.isEmpty()) {
+      failureReasons.clear();
+    }
     if (!newContents.equals(getContents())) {
       contents = newContents;
       store.writeReplicaFile(FILE_NAME, Contents.class, newContents);

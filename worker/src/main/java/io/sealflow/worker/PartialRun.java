@@ -45,6 +45,7 @@ final class PartialRun implements ShardContext.Listener {
   private @Nullable Restoration restoration;
   private @Nullable ShardReplica replica;
   private Set<String> failedComponents = Set.of();
+  private String failureReason = "";
   private int tickCount;
   private boolean isClosed;
 
@@ -109,6 +110,11 @@ final class PartialRun implements ShardContext.Listener {
   /** Returns the components that this run has given up, after which it does nothing more. */
   Set<String> getFailedComponents() {
     return failedComponents;
+  }
+
+  /** Returns why it has given up {@link #getFailedComponents}. */
+  String getFailureReason() {
+    return failureReason;
   }
 
   /** Returns the last applied step, or -1 during the restore. */
@@ -182,6 +188,7 @@ final class PartialRun implements ShardContext.Listener {
 
   private void giveUp(Set<String> components, String reason) {
     LOGGER.warn("{} no longer runs {} apart: {}", context.getDescription(), components, reason);
+    failureReason = reason;
     // A failure of an omitted component would otherwise be repeated without end.
     failedComponents =
         omittedComponents.containsAll(components) ? Set.copyOf(outputComponents) : components;
