@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.protocol.memory.MemoryPool;
 import io.sealflow.protocol.memory.MemoryReservation;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,18 @@ class CacheLimiterTest {
   void stateYieldsTheExcessOfTheHeapUpToHalfOfItself(long liveBytes, long expectedBytes) {
     limiter.onFullCollection(liveBytes, OLD_GENERATION_BYTES);
     assertThat(state.getExcessBytes()).isEqualTo(expectedBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800, 0", "1950, 8"})
+  void underestimatedStateYieldsBeforeTheHeapIsExhausted(long liveBytes, long expectedBytes) {
+    state.setBytes(16);
+
+    limiter.onFullCollection(liveBytes, OLD_GENERATION_BYTES);
+    assertThat(state.getExcessBytes()).isEqualTo(expectedBytes);
+
+    IntStream.range(0, 60).forEach(_ -> limiter.growCaches(Duration.ofSeconds(1)));
+    assertThat(pool.getCapacityBytes()).isBetween(CACHE_BYTES / 32, CACHE_BYTES / 16);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sealflow.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.sealflow.api.Codec;
 import io.sealflow.api.Component;
@@ -16,6 +17,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.transport.ClusterException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -59,6 +61,10 @@ class OversizedStateTest {
     FULL,
     /** In a sixteenth of their heap. */
     COMPACT,
+    /** In a thousandth of their heap. */
+    SPARSE,
+    /** Each has a megabyte, and is encoded in no byte. */
+    EMPTY,
     ENDLESS,
     /** No abort can end the call. */
     BLOCKED
@@ -69,6 +75,7 @@ class OversizedStateTest {
     private static final int PAGE_BYTES = 4000;
 
     private ObjectSlot<List<byte[]>> pages;
+    private PageCodec codec;
     private Output sizes;
 
     private record PageCodec(Mode mode) implements Codec<List<byte[]>> {
@@ -89,28 +96,38 @@ class OversizedStateTest {
       public List<byte[]> read(DataInput input) throws IOException {
         List<byte[]> value = new ArrayList<>();
         for (int count = input.readInt(); count > 0; count--) {
-          value.add(new byte[PAGE_BYTES]);
+          value.add(createPage());
           input.readFully(value.getLast(), 0, getEncodedBytes());
         }
         return value;
       }
 
       private int getEncodedBytes() {
-        return mode == Mode.COMPACT ? PAGE_BYTES / 16 : PAGE_BYTES;
+        return switch (mode) {
+          case COMPACT -> PAGE_BYTES / 16;
+          case SPARSE -> PAGE_BYTES / 1000;
+          case EMPTY -> 0;
+          default -> PAGE_BYTES;
+        };
+      }
+
+      byte[] createPage() {
+        return new byte[mode == Mode.EMPTY ? 1 << 20 : PAGE_BYTES];
       }
     }
 
     @Override
     public void configure(Configuration configuration) {
       Mode mode = Mode.valueOf((String) configuration.getParameters().get("mode"));
-      pages = configuration.declareObject("pages", new PageCodec(mode));
+      codec = new PageCodec(mode);
+      pages = configuration.declareObject("pages", codec);
       sizes = configuration.getOutput("sizes");
     }
 
     @Override
     public void onRecord(Row row, State state) {
       List<byte[]> value = state.isNew() ? new ArrayList<>() : state.getObject(pages);
-      value.add(new byte[PAGE_BYTES]);
+      value.add(codec.createPage());
       state.setObject(pages, value);
       sizes.setLong(sizes.getField("size"), value.size()).emit();
     }
@@ -119,7 +136,7 @@ class OversizedStateTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"FULL", "COMPACT"})
+  @CsvSource({"FULL", "COMPACT", "SPARSE"})
   void objectBeyondTheHeapStopsItsShardUntilTheHeapIsLarger(Mode mode) throws Exception {
     String text = createCustomPipeline(mode);
     int rowCount = 50_000;
@@ -135,6 +152,20 @@ class OversizedStateTest {
       assertThat(pipeline.readDrained("subject.sizes"))
           .map(List::getFirst)
           .isEqualTo(LongStream.rangeClosed(1, rowCount).boxed().toList());
+    }
+  }
+
+  /** An expected failure; see journal/bug-oversized-key.md. */
+  @Test
+  void knownBugObjectThatFillsTheHeapWithinMillisecondsEndsWorkers() throws Exception {
+    try (var pipeline = startPipeline(createCustomPipeline(Mode.EMPTY))) {
+      sendEvents(pipeline, ROWS_PER_BATCH, 0);
+      try {
+        waitUntilSubjectStops(pipeline, "memory");
+      } catch (ClusterException exit) {
+        assertThat(exit).hasMessageContaining("out of memory");
+        abort("expected failure: " + exit.getMessage());
+      }
     }
   }
 
