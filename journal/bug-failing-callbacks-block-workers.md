@@ -24,3 +24,12 @@ Neither changes a byte: an unchanged object equals its restored copy, and output
 **Cost.** A store beside each assignment and unlisted call in component code. Once a shard has seen an object of n bytes, its custom components get at most 2 MiB / n rows at a time. Neither was measured.
 
 **Tests.** `MutationTrackingTest`, `CallbackQueueTest`, `SlowRollbackTest`.
+
+## Cheaper undoing: two prototypes
+
+Both were standalone programs on a `HashSet`, and neither was built into the runtime.
+
+| Idea | Result |
+|---|---|
+| Keep a decoded copy, and clone it after a failure | With 300,000 ids, 7 to 12 ms instead of 18 to 27 ms for each failure. 20,000 failures would still take minutes, with twice the heap, and only the JDK's collections can be cloned |
+| Undo each change of a collection by its inverse | Adding a 13th element and removing it changes the order of iteration, because the table stays larger. It also needs an inverse for every method, view and iterator, and for every field and array |

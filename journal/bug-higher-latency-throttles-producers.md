@@ -51,3 +51,18 @@ After a rise, the window returns to its initial size. That was first decided fro
 - Hosts that overload one bottleneck need synchronized clocks. With offsets of up to 1 s, the queue reached 0.8 s for 6 hosts and 1.8 s for 40. With arbitrary offsets it reached 4.1 and 4.9 s.
 
 **Tests.** `ProducerOverloadTest.rateRecoversFromAnyRiseOfTheLatency`, whose first three cases fail without the fix, and `SendWindowTest`.
+
+## Two attempts at a faster return, both withdrawn
+
+Thousands of events saved in consecutive periods of 5 s after the rise, in the workload of `rateRecoversFromAnyRiseOfTheLatency`, one seed:
+
+| Delay each way | Present | After a rise, a window of the earlier rate times the new round trip | That, and a measurement within 2 s of a queueing above 800 ms |
+|---|---|---|---|
+| 1.5 s | 42, 8, 4, 100, 50 | 42, 8, 4, 100, 50 | 42, 8, 4, 14, 12 |
+| 0.5 to 1 s | 46, 14, 104, 125, 149 | 46, 14, 104, 150, 150 | 46, 54, 150, 150, 150 |
+| 0.5 to 1.5 s | 42, 8, 37, 86, 71 | 42, 8, 37, 100, 75 | 42, 8, 10, 9, 7, and no return in 70 s |
+
+The larger window gains little, because most of the time passes before the measurement. Measuring earlier helped one case and throttled two, for a cause that was not traced.
+`ProducerOverloadTest.knownBugRateDropsUntilTheLongerPathIsMeasured` is the expected failure.
+
+When the link then dropped to 20 KB/s, a producer had no acknowledgement for up to 16 s, with and without the attempts. That is probably the window of the long path, which had been sent already; it was not compared with 0.4.0.

@@ -14,6 +14,6 @@
 - The shard stops as for an exception of the codec. The path of poison records does not fit: it runs the old jar up to a switch point and takes a checkpoint there, with the codec that loops.
 - A call that cannot be aborted ends the worker once. The stored failure then stops the shard before its restore, until a limit changes or a corrected jar is deployed. That replica serves no output meanwhile.
 
-**Cost.** A thread-local lookup and a fence for each call of a custom codec, which was not measured. A codec that needs more than `callback_timeout` for one MiB now stops its shard.
+**Cost.** A thread-local lookup and a fence for each call of a custom codec, which was not measured. A codec that needs more than `callback_timeout` for one MiB now stops its shard. By reading, so does one that takes that long to buffer a whole object before it writes, which cannot be told from a loop.
 
 **Tests.** `PoisonRecordTest.correctedJarResumesAShardWhoseCodecLoops`, and `OversizedStateTest.codec*` on real processes.

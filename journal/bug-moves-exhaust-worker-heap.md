@@ -9,6 +9,6 @@ A deployment may use 256 KiB for each. The same figure for moves would keep the 
 
 Refusing the drain instead was rejected: lost workers concentrate replicas too, and an operator may add a worker afterwards.
 
-**Remains.** A worker that is restarted with less memory keeps its replicas. No alarm says why a drain waits.
+**Remains.** A worker that is restarted with less memory keeps its replicas (`HeapLimitsTest.knownBugWorkerKeepsItsReplicasAfterARestartWithLessMemory`). No alarm says why a drain waits.
 
-**Test.** `HeapLimitsTest.replicasOfADrainedOrLostWorkerMoveOnlyAsFarAsTheHeapsAllow` failed without the fix.
+**Test.** `HeapLimitsTest.replicasOfADrainedOrLostWorkerMoveOnlyAsFarAsTheHeapsAllow` failed without the fix. On real processes, the small worker then took 599 replicas and the output was complete.

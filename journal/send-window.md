@@ -74,3 +74,13 @@ The compilers took up to half of the core quota, and an offered 1.1M events/s ga
 - **The third replica.** Commits follow the faster two, so more is acknowledged than three copies allow, and the third fetches the rest later.
 - **Checkpoints of waiting rows** still take a fifth to a third of a saturated disk. Producers advance unevenly, so output is slower than input.
 - **Input is not limited by evaluation.** Under the core limit, a node accepts three times what it evaluates. Slowing appends for a lagging feed would also slow them during every catch-up, and was not built.
+
+## An attempt to limit input by evaluation
+
+A prototype delayed the replies to probes while `FeedLoad.isDelayingReaders` held, so that the windows shrink. In `IngestOverloadTest`, 1,728,000 events are delivered in each case, and at most 2,160,000 may be saved.
+
+| Delay of a reply | None | 600 ms | 2.5 s |
+|---|---|---|---|
+| Saved events | 3,751,200 | 3,614,400 | 2,445,600 |
+
+It was withdrawn. Output does not rise, and even a delay of seconds misses the limit. That signal also holds after readers have left a server, and during a catch-up, where producers should not wait.

@@ -5,6 +5,7 @@ import static io.sealflow.controller.SimulatedControlPlane.SINK;
 import static io.sealflow.controller.SimulatedControlPlane.TIMED_SEAL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.protocol.control.ReshardingMessages.StartResharding;
 import io.sealflow.protocol.control.SubscriptionRequests.CommitSubscription;
@@ -78,6 +79,18 @@ class HeapLimitsTest {
     IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
     cluster.waitUntil(() -> countReplicas(leaving.id()) == 0);
     assertThat(countReplicas(smallId)).isLessThanOrEqualTo(6);
+  }
+
+  /** An expected failure; see journal/bug-moves-exhaust-worker-heap.md. */
+  @Test
+  void knownBugWorkerKeepsItsReplicasAfterARestartWithLessMemory() {
+    deployShards(16);
+    cluster.addWorker();
+
+    setWorkerHeap(1 << 20);
+
+    long replicaCount = countReplicas(cluster.specs.getLast().id());
+    assumeTrue(replicaCount <= 6, "expected failure: it has " + replicaCount + " replicas");
   }
 
   private long countReplicas(int nodeId) {

@@ -56,7 +56,8 @@ final class CacheLimiter {
   }
 
   synchronized void growCaches(Duration elapsed) {
-    double factor = scale < MIN_SCALE ? CRITICAL_GROWTH_FACTOR_PER_SECOND : GROWTH_FACTOR_PER_SECOND;
+    double factor =
+        scale < MIN_SCALE ? CRITICAL_GROWTH_FACTOR_PER_SECOND : GROWTH_FACTOR_PER_SECOND;
     setScale(scale * Math.pow(factor, (double) elapsed.toNanos() / 1e9));
   }
 

@@ -1,6 +1,7 @@
 package io.sealflow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
@@ -157,6 +158,28 @@ class ProducerOverloadTest {
     runLoadWithDelays(Duration.ofSeconds(30), delays, random);
 
     assertThat(countSavedEvents()).isGreaterThan(30 * unthrottledRate * 3 / 4);
+  }
+
+  /** An expected failure; see journal/bug-higher-latency-throttles-producers.md. */
+  @Test
+  void knownBugRateDropsUntilTheLongerPathIsMeasured() {
+    loads.subList(2, PRODUCER_COUNT).clear();
+    batchEventCount = 1000;
+    maxPendingBatchCount = 256;
+    runLoad(Duration.ofSeconds(2));
+
+    SplittableRandom random = new SplittableRandom(1);
+    Delays delays = new Delays(1500, 1501, 1);
+    runLoadWithDelays(Duration.ofSeconds(5), delays, random);
+    loads.forEach(load -> load.savedEventCount = 0);
+    runLoadWithDelays(Duration.ofSeconds(10), delays, random);
+
+    long unthrottledCount = 10 * 16_000;
+    assertThat(countSavedEvents()).isPositive();
+    assumeTrue(
+        countSavedEvents() > unthrottledCount / 2,
+        "expected failure: %d of %d events are saved"
+            .formatted(countSavedEvents(), unthrottledCount));
   }
 
   @Test
