@@ -116,6 +116,11 @@ public final class JsonRecordParser {
     }
   }
 
+  /** Returns how many records so far were well-formed. */
+  public long getTotalRowCount() {
+    return assembler.getTotalRowCount();
+  }
+
   public void flush() {
     assembler.flush();
   }

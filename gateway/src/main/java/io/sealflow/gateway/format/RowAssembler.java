@@ -44,6 +44,8 @@ final class RowAssembler {
   private int textLength;
   private long recordCount;
 
+  private long totalRowCount;
+
   // The record in progress, which a flush leaves untouched.
   private final State[] states;
   private final long[] values;
@@ -149,6 +151,7 @@ final class RowAssembler {
     if (failure == null) {
       lines[builder.getRowCount()] = line;
       appendRow();
+      totalRowCount++;
       if (!recordMisspellings.isEmpty()) {
         formerMisspellings.addAll(recordMisspellings);
       }
@@ -165,6 +168,10 @@ final class RowAssembler {
         || textLength > MAX_TEXT_LENGTH) {
       flush();
     }
+  }
+
+  long getTotalRowCount() {
+    return totalRowCount;
   }
 
   void discardRecord() {

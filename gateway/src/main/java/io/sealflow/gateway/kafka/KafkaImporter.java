@@ -139,7 +139,7 @@ public final class KafkaImporter {
             client.getAdminClient()::reportDeadLetters,
             System.nanoTime());
     while (!Thread.interrupted()) {
-      if (!deadLetters.isEmpty() || System.nanoTime() - nextCommitNanos >= 0) {
+      if (!deadLetters.isEmpty() || imports.values().stream().anyMatch(PartitionImport::needsCommit) || System.nanoTime() - nextCommitNanos >= 0) {
         identity.checkUnchanged();
         addNewPartitions(identity, reader);
         commitOffsets(identity, reader, writer);
@@ -370,5 +370,6 @@ public final class KafkaImporter {
     // Fails if any record of the transaction has failed.
     writer.commitTransaction();
     deadLetters.clear();
+    imports.values().forEach(PartitionImport::markCommitted);
   }
 }

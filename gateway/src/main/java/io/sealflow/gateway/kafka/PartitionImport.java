@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the records of one Kafka partition through its producer, in slices. The producer remembers
- * every refusal of its last slice, so a restart can repeat that slice.
+ * every refusal and gap after the committed offset, so a restart can repeat those records.
  */
 final class PartitionImport {
   static final String ORIGIN_HEADER = "sealflow-origin";
@@ -44,6 +44,12 @@ final class PartitionImport {
 
   /** The heap of a polled record without its key, value and headers. */
   private static final int RECORD_OVERHEAD_BYTES = 160;
+
+  /**
+   * A slice ends at this many gaps in its sequence numbers, and as many need a commit. After a
+   * forgotten gap, a changed definition of the source would leave the outcomes of retries unknown.
+   */
+  private static final int MAX_GAP_COUNT = ProducerState.MAX_SKIPPED_RANGES / 2;
 
   private final Producer producer;
   private final String deadLetterTopic;
@@ -59,6 +65,13 @@ final class PartitionImport {
   private int finishedCount;
   private long unsentBytes;
   private long sliceBytes;
+  private int sliceGapCount;
+
+  /** The gaps of the slices that have got their outcomes since the last commit. */
+  private int uncommittedGapCount;
+
+  /** The offset after that of the last well-formed record. */
+  private long nextRowOffset;
 
   /** The offsets without a record that polls have passed: the end of each range by its start. */
   private NavigableMap<Long, Long> offsetGaps = new TreeMap<>();
@@ -93,6 +106,7 @@ final class PartitionImport {
     this.repeatedOffsets = repeatedOffsets;
     end = start;
     position = start;
+    nextRowOffset = Math.min(start.offset(), producer.getLastSavedSequence() + 1);
     jumpTime = OffsetLabel.parse(start).jumpTime();
     if (sealer != null) {
       sealer.restoreJumpTime(jumpTime);
@@ -253,11 +267,11 @@ final class PartitionImport {
     // The seal of a lost history must precede the records that follow it.
     maxSliceEnd = limitSlice(maxSliceEnd, repeatedOffsets.getReplayEndOffset());
     int sliceEnd = sentCount;
-    while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes) {
+    while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes && sliceGapCount < MAX_GAP_COUNT) {
       var record = records.get(sliceEnd++);
       sliceBytes += getHeapBytes(record);
       if (!repeatedOffsets.isLateDeadLetter(record)) {
-        parser.parseValue(record.value(), record.offset());
+        parseRecord(record);
       }
     }
     unsentBytes -= sliceBytes;
@@ -270,6 +284,24 @@ final class PartitionImport {
         sealer == null
             ? flush
             : CompletableFuture.allOf(flush, sealer.sealSentBatches(offsets[sliceEnd - 1] + 1)));
+  }
+
+  private void parseRecord(ConsumerRecord<byte[], byte[]> record) {
+    long rowCount = parser.getTotalRowCount();
+    parser.parseValue(record.value(), record.offset());
+    if (parser.getTotalRowCount() > rowCount) {
+      sliceGapCount += record.offset() == nextRowOffset ? 0 : 1;
+      nextRowOffset = record.offset() + 1;
+    }
+  }
+
+  /** Returns whether {@link #getPosition} must be committed before the next slice. */
+  boolean needsCommit() {
+    return uncommittedGapCount >= MAX_GAP_COUNT;
+  }
+
+  void markCommitted() {
+    uncommittedGapCount = 0;
   }
 
   private void setSliceResult(CompletableFuture<Void> result) {
@@ -317,6 +349,8 @@ final class PartitionImport {
     finishedCount += sliceRecordCount;
     sliceRecordCount = 0;
     sliceBytes = 0;
+    uncommittedGapCount += sliceGapCount;
+    sliceGapCount = 0;
     retainRecords(sentCount, records.size());
   }
 

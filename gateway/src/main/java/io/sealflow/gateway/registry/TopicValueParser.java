@@ -57,6 +57,11 @@ public final class TopicValueParser {
     }
   }
 
+  /** Returns how many values so far were well-formed. */
+  public long getTotalRowCount() {
+    return parser.getTotalRowCount();
+  }
+
   public void flush() {
     parser.flush();
     unknownIds.clear();

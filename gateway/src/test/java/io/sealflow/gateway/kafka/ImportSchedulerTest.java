@@ -11,6 +11,7 @@ import io.sealflow.client.ConfirmedEventTime;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
 import io.sealflow.gateway.registry.ValueFormat;
+import io.sealflow.protocol.log.ProducerState;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.SealSpec;
 import io.sealflow.protocol.topology.Source;
@@ -22,8 +23,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -310,6 +313,39 @@ class ImportSchedulerTest {
     completeRound(scheduler);
     assertThat(target.getPosition().offset()).isEqualTo(3010);
     assertThat(sentSequences).isEqualTo(LongStream.range(0, 3010).boxed().toList());
+  }
+
+  /** The gaps are malformed records, or offsets without a record, such as transaction markers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void producerRemembersEveryGapAfterTheCommittedOffset(boolean hasMalformedRecords)
+      throws Exception {
+    PartitionImport target = createImport(done, done);
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, target));
+    Random random = new Random(1);
+    int offsetCount = 20_000;
+    for (int offset = 0; offset < offsetCount; offset++) {
+      // The first slices have too few gaps for a commit.
+      if (offset == offsetCount - 1 || random.nextInt(offset < 10_000 ? 20 : 3) > 0) {
+        addRecord(LAGGING, offset, VALID);
+      } else if (hasMalformedRecords) {
+        addRecord(LAGGING, offset, "malformed");
+      }
+    }
+
+    int committedCount = 0;
+    while (target.getPosition().offset() < offsetCount) {
+      if (!deadLetters.isEmpty() || target.needsCommit()) {
+        deadLetters.clear();
+        target.markCommitted();
+        committedCount = sentSequences.size();
+      }
+      runRound(scheduler);
+      assertThat(
+              IntStream.range(Math.max(1, committedCount), sentSequences.size())
+                  .filter(index -> sentSequences.get(index) > sentSequences.get(index - 1) + 1))
+          .hasSizeLessThan(ProducerState.MAX_SKIPPED_RANGES);
+    }
   }
 
   private static String formatEvent(long seconds) {
