@@ -15,6 +15,7 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.RetryGuard;
 import io.sealflow.gateway.format.InputFormatException;
+import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.format.SealKeys;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.log.SessionStart;
@@ -266,7 +267,9 @@ final class ProduceCommand implements Callable<Integer> {
       // Its advice on an interrupted input outranks the refusal of one of that input's files.
       var _ = numbering.findFirstSequence(all.fingerprint(), producer.getLastSavedSequence() + 1);
     }
-    InputSelection selection = selector.selectUnsent(numbering, firstSequence);
+    InputSelection selection =
+        selector.selectUnsent(
+            numbering, firstSequence, RecordInput.getInputSchema(producer.getSource(), true, true));
     PrintWriter errors = spec.commandLine().getErr();
     if (selection.getFileCount() < all.getFileCount()) {
       errors.printf(

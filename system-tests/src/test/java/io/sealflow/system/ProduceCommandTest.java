@@ -35,6 +35,7 @@ class ProduceCommandTest {
         growing: {fields: {id: int64}}
         appended: {fields: {id: int64}}
         partial: {fields: {id: int64}}
+        multiline: {fields: {id: int64}}
         rejecting: {fields: {id: int64}}
         conflicting: {fields: {id: int64}}
         upgraded: {fields: {id: int64}}
@@ -46,7 +47,7 @@ class ProduceCommandTest {
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [partial, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, continued, timed]
+      sinks: [partial, multiline, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -62,7 +63,14 @@ class ProduceCommandTest {
             PIPELINE,
             1);
     for (String sink :
-        List.of("partial", "growing", "appended", "rejecting", "conflicting", "upgraded")) {
+        List.of(
+            "partial",
+            "multiline",
+            "growing",
+            "appended",
+            "rejecting",
+            "conflicting",
+            "upgraded")) {
       pipeline
           .client
           .openConsumer(ConsumerOptions.of(sink).withSubscription("test"))
@@ -181,6 +189,17 @@ class ProduceCommandTest {
     Files.move(quoted, quoted.resolveSibling("b.csv.1"));
     writeFile("b.csv", "id,note\n80,rotated\n");
     assertThat(runProduce("partial", directory).output()).startsWith("1 saved");
+  }
+
+  @Test
+  void incompleteRecordWithALineBreakIsSentOnceItHasGrown() throws Exception {
+    Path file = writeFile("notes.csv", "note,id\nx,1\n\"a\nb\",-");
+    assertThat(runProduce("multiline", file).output()).startsWith("1 saved");
+    Files.writeString(file, "2\ny,3\n", StandardOpenOption.APPEND);
+
+    assertThat(runProduce("multiline", file).output()).startsWith("2 saved");
+    assertThat(runProduce("multiline", file).output()).startsWith("0 saved");
+    assertThat(readIds("multiline")).containsExactlyInAnyOrder(1L, -2L, 3L);
   }
 
   @Test

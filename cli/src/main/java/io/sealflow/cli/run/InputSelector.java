@@ -1,6 +1,7 @@
 package io.sealflow.cli.run;
 
 import io.sealflow.cli.run.InputSelection.Part;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
@@ -83,7 +84,8 @@ public final class InputSelector {
    * @param firstSequence the value of {@code --first-sequence}
    * @throws IllegalArgumentException if a selected line may have been saved under another number
    */
-  public InputSelection selectUnsent(InputNumbering numbering, @Nullable Long firstSequence)
+  public InputSelection selectUnsent(
+      InputNumbering numbering, @Nullable Long firstSequence, InputSchema schema)
       throws IOException {
     if (all.fingerprint() == null) {
       return all;
@@ -107,7 +109,7 @@ public final class InputSelector {
               .formatted(files.size(), InputSelection.MAX_FILE_COUNT));
     }
     return new InputSelection(
-        all.fingerprint(), new UnsentLines(numbering, firstSequence).selectParts(files));
+        all.fingerprint(), new UnsentLines(numbering, firstSequence, schema).selectParts(files));
   }
 
   /**

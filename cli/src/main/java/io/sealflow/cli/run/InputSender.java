@@ -123,9 +123,12 @@ public final class InputSender {
         currentPartIndex = index;
         boolean isLastLineIncomplete =
             part.summary() != null && FilePrefixes.endsWithinLine(part.summary());
+        InputSchema schema = getInputSchema(producer, sequence);
         if (isLastLineIncomplete) {
           sender.setIncompleteLine(
-              FilePrefixes.countLineBreaks(part.getFile()) + 1 - part.skippedLineCount());
+              LastRecordFinder.countEarlierLines(part.getFile(), schema)
+                  + 1
+                  - part.skippedLineCount());
         }
         boolean isLast = index == files.size() - 1;
         BooleanSupplier precedesRetry =
@@ -135,7 +138,7 @@ public final class InputSender {
             new IdlePollingStream(
                 part.openStream(isLastLineIncomplete),
                 () -> sender.collectOutcomes() || precedesRetry.getAsBoolean()),
-            getInputSchema(producer, sequence),
+            schema,
             CompletableFuture.completedFuture(sender),
             0);
         boolean hasRecords = sender.getNextSequence() > sequence;

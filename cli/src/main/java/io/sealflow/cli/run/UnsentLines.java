@@ -1,6 +1,7 @@
 package io.sealflow.cli.run;
 
 import io.sealflow.cli.run.InputSelection.Part;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the lines of files that no complete input has sent, or fails if that is uncertain. */
 final class UnsentLines {
   private final FileCatalog catalog;
+  private final InputSchema schema;
 
   /** The inputs from this sequence number on are ignored. */
   private final long endSequence;
@@ -38,7 +40,8 @@ final class UnsentLines {
   private final Map<Contents, Input> interruptedByContents = new HashMap<>();
   private final FilePrefixes interruptedPrefixes;
 
-  UnsentLines(InputNumbering numbering, @Nullable Long firstSequence) {
+  UnsentLines(InputNumbering numbering, @Nullable Long firstSequence, InputSchema schema) {
+    this.schema = schema;
     catalog = numbering.getCatalog();
     endSequence = Objects.requireNonNullElse(firstSequence, Long.MAX_VALUE);
     continued =
@@ -191,15 +194,15 @@ final class UnsentLines {
     return prefixes.isEmpty() ? null : prefixes.getFirst();
   }
 
-  /** A last line that was incomplete, and therefore invalid, is sent again once it has grown. */
-  private static long countSentLines(FileSummary sent, boolean isLastLineInvalid)
-      throws IOException {
+  /** A last record that was incomplete, and therefore invalid, is sent again once it has grown. */
+  private long countSentLines(FileSummary sent, boolean isLastLineInvalid) throws IOException {
     boolean endsWithinLine = FilePrefixes.endsWithinLine(sent);
     if (endsWithinLine && !isLastLineInvalid) {
       throw createRefusal(sent, "continues the line that was its last one when it was sent");
     }
-    return FilePrefixes.countLineBreaks(sent)
-        + (endsWithinLine || Contents.isLineBreak(sent.lastByte()) ? 0 : 1);
+    return endsWithinLine
+        ? LastRecordFinder.countEarlierLines(sent, schema)
+        : FilePrefixes.countLineBreaks(sent) + (Contents.isLineBreak(sent.lastByte()) ? 0 : 1);
   }
 
   /** Ignores the inputs up to {@code sentSequence}, since which the file has been completed. */

@@ -5,8 +5,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealflow.api.Field;
+import io.sealflow.api.FieldType;
+import io.sealflow.api.Schema;
 import io.sealflow.cli.run.InputSender.LastRecord;
 import io.sealflow.columnar.bytes.WireReader;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerInputs.Attempt;
@@ -33,6 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the decisions of {@code produce} on real files, with a list in place of the log. */
 class InputSelectionTest {
   private static final RecordCodec<InputHistory> CODEC = RecordCodec.of(InputHistory.class);
+  private static final InputSchema SCHEMA =
+      InputSchema.of(Schema.of(Field.of("id", FieldType.INT64)));
   private static final int ALL_LINES = Integer.MAX_VALUE;
 
   @TempDir Path directory;
@@ -264,7 +270,8 @@ class InputSelectionTest {
         new Input(isSingleFile ? interrupted : 99, 1, false, 0, List.of()));
 
     InputSelection selection =
-        new InputSelector(InputFiles.listFiles(directory)).selectUnsent(createNumbering(), 1L);
+        new InputSelector(InputFiles.listFiles(directory))
+            .selectUnsent(createNumbering(), 1L, SCHEMA);
 
     assertThat(selection.getFileCount()).isEqualTo(isSingleFile ? 1 : 2);
   }
@@ -366,7 +373,10 @@ class InputSelectionTest {
               ? firstSequence
               : numbering.findFirstSequence(selector.selectAll().fingerprint(), savedLines.size());
       sendSelection(
-          numbering, selector.selectUnsent(numbering, firstSequence), sequence, maxLineCount);
+          numbering,
+          selector.selectUnsent(numbering, firstSequence, SCHEMA),
+          sequence,
+          maxLineCount);
     }
   }
 

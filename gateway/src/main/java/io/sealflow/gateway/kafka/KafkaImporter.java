@@ -139,7 +139,9 @@ public final class KafkaImporter {
             client.getAdminClient()::reportDeadLetters,
             System.nanoTime());
     while (!Thread.interrupted()) {
-      if (!deadLetters.isEmpty() || imports.values().stream().anyMatch(PartitionImport::needsCommit) || System.nanoTime() - nextCommitNanos >= 0) {
+      if (!deadLetters.isEmpty()
+          || imports.values().stream().anyMatch(PartitionImport::needsCommit)
+          || System.nanoTime() - nextCommitNanos >= 0) {
         identity.checkUnchanged();
         addNewPartitions(identity, reader);
         commitOffsets(identity, reader, writer);
