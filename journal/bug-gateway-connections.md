@@ -26,6 +26,6 @@
 
 **Costs.** For each GiB of heap, a node holds about 8,000 connections, and admits 4,000 small event requests or lookups instead of 16,000 and 8,000. A large body is copied about once more.
 
-**Remains.** Stalled uploads delay large ones by 30 s for each 1/32 of the heap that they have sent. The headers of a pipelined request that arrive together with its predecessor are counted only once they are complete.
+**Remains.** Stalled uploads delay large ones by 30 s for each 1/32 of the heap that they have sent (`GatewayLimitsTest.knownBugStalledUploadsThatHaveFilledTheirMemoryDelayALargeBody`). The headers of a pipelined request that arrive together with its predecessor are counted only once they are complete.
 
 **Tests.** `HttpServerTest`, and the tests of stalled uploads, long request lines and concurrent bodies in `GatewayLimitsTest`.

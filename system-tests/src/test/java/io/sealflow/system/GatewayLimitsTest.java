@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sealflow.api.FieldType;
@@ -210,6 +211,25 @@ class GatewayLimitsTest {
     assertThatThrownBy(sockets.getFirst().getInputStream()::read)
         .as("no upload has timed out yet")
         .isInstanceOf(SocketTimeoutException.class);
+  }
+
+  /** An expected failure; see journal/bug-gateway-connections.md. */
+  @Test
+  void knownBugStalledUploadsThatHaveFilledTheirMemoryDelayALargeBody() throws Exception {
+    assertThat(admin.post(EVENTS + 0, createRecord("first", 1)).status()).isEqualTo(200);
+    for (int index = 0; index < 250; index++) {
+      startUpload(adminFile, 16 << 20).getOutputStream().write(new byte[70_000]);
+    }
+
+    String body = createRecord("first", 200_000);
+    Socket upload = startUpload(adminFile, body.length());
+    Thread.startVirtualThread(
+        () -> catchIOException(() -> upload.getOutputStream().write(body.getBytes(UTF_8))));
+    upload.setSoTimeout(5000);
+
+    assumeTrue(
+        catchIOException(() -> readStatusLine(upload)) == null,
+        "expected failure: the upload has no answer");
   }
 
   @Test
