@@ -185,7 +185,9 @@ final class EntryAssembler {
   }
 
   private int getRowLimit() {
-    return (int) Math.max(1, Math.min(MAX_ENTRY_ROWS, writer.getEntryLimitBytes() / bytesPerRow));
+    int sourceLimit = writer.getSource().maxEntryRowCount();
+    int maxRowCount = sourceLimit == 0 ? MAX_ENTRY_ROWS : Math.min(MAX_ENTRY_ROWS, sourceLimit);
+    return (int) Math.max(1, Math.min(maxRowCount, writer.getEntryLimitBytes() / bytesPerRow));
   }
 
   private static long[] toArray(List<Long> sequences) {

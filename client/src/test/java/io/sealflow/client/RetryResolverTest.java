@@ -110,7 +110,7 @@ class RetryResolverTest {
         List.of(),
         paths,
         0,
-        null);
+        null, 0);
   }
 
   /** Numbers the rows from 0. {@code values} maps a row and a field to a value. */

@@ -222,7 +222,7 @@ final class SimulatedControlPlane {
             List.of(),
             Map.of(),
             0,
-            null);
+            null, 0);
     deploy(
         new Topology(
             base.name(),

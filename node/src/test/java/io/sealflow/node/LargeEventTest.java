@@ -12,6 +12,10 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchSizes;
+import io.sealflow.protocol.batch.EncodedBatch;
+import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.log.LogMessages;
+import org.junit.jupiter.api.Test;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.env.NodeSpec;
 import io.sealflow.protocol.topology.Bundle;
@@ -67,6 +71,34 @@ class LargeEventTest {
 
     assertThat(readIds(client, 60, suffixLength))
         .isEqualTo(LongStream.range(0, 60).boxed().toList());
+  }
+
+  /** An ingest node evaluates an entry as a whole, and 1,000 of these rows become 100 MB. */
+  @Test
+  void producerLimitsItsEntriesByTheComputedStrings() {
+    int suffixLength = 100_000;
+    SealflowClient client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
+    Producer producer =
+        deployPipeline(client, suffixLength, "result: {type: filter, input: wide, where: id < 60}");
+    List<Integer> rowCounts = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof LogMessages.Appends(List<LogMessages.Append> appends)) {
+                appends.stream()
+                    .flatMap(append -> append.entries().stream())
+                    .filter(LogEntry.Events.class::isInstance)
+                    .map(entry -> EncodedBatch.readRowCount(((LogEntry.Events) entry).batch()))
+                    .forEach(rowCounts::add);
+              }
+              return true;
+            });
+
+    sendEvents(producer, 0, 1000);
+
+    assertThat(rowCounts).isNotEmpty().allMatch(count -> count * suffixLength <= 16 << 20);
+    assertThat(readIds(client, 60, suffixLength)).hasSize(60);
   }
 
   /** With the larger {@code configuredRows}, the output's share of the budget is the limit. */

@@ -142,7 +142,8 @@ public final class FileRun implements AutoCloseable {
               source.zones(),
               source.fieldPaths(),
               0,
-              source.assignedField()));
+              source.assignedField(),
+              source.maxEntryRowCount()));
     }
     List<Sink> sinks =
         topology.sinks().stream().map(sink -> sink.withRetention(Sink.UNTIL_CONSUMED)).toList();

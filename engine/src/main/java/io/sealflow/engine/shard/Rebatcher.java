@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Rebatcher {
   private static final int BATCH_ROW_COUNT = 4096;
 
+  private final int maxRowCount;
   private final Consumer<Batch> target;
   private @Nullable BatchBuilder pending;
   private long pendingBytes;
@@ -19,6 +20,12 @@ final class Rebatcher {
   private boolean isStreaming;
 
   Rebatcher(Consumer<Batch> target) {
+    this(0, target);
+  }
+
+  /** Creates a rebatcher whose batches have at most {@code rowLimit} rows, unless that is 0. */
+  Rebatcher(int rowLimit, Consumer<Batch> target) {
+    maxRowCount = rowLimit == 0 ? BATCH_ROW_COUNT : Math.min(BATCH_ROW_COUNT, rowLimit);
     this.target = target;
   }
 
@@ -26,14 +33,14 @@ final class Rebatcher {
     for (int from = 0; from < batch.rowCount(); ) {
       if (pending == null) {
         pending = new BatchBuilder(batch.columns().stream().map(Column::type).toList());
-        pending.reserveRows(isStreaming ? BATCH_ROW_COUNT : 0);
+        pending.reserveRows(isStreaming ? maxRowCount : 0);
       }
-      int limit = Math.min(batch.rowCount(), from + BATCH_ROW_COUNT - pending.getRowCount());
+      int limit = Math.min(batch.rowCount(), from + maxRowCount - pending.getRowCount());
       int to = BatchSizes.findEnd(batch, from, limit, BatchSizes.MAX_BYTES - pendingBytes);
       pending.addRange(batch, from, to);
       pendingBytes += BatchSizes.getBytes(batch, from, to);
       from = to;
-      if (pending.getRowCount() == BATCH_ROW_COUNT || pendingBytes >= BatchSizes.MAX_BYTES) {
+      if (pending.getRowCount() == maxRowCount || pendingBytes >= BatchSizes.MAX_BYTES) {
         flush();
       }
     }
@@ -44,7 +51,7 @@ final class Rebatcher {
       Batch batch = pending.build();
       pending = null;
       pendingBytes = 0;
-      isStreaming = batch.rowCount() == BATCH_ROW_COUNT;
+      isStreaming = batch.rowCount() == maxRowCount;
       target.accept(batch);
     }
   }

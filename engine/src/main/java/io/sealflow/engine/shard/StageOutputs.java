@@ -4,6 +4,7 @@ import io.sealflow.api.Schema;
 import io.sealflow.engine.feed.InlineProgram;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.row.Rows;
+import io.sealflow.plan.EntryRowLimit;
 import io.sealflow.plan.Shuffle;
 import io.sealflow.plan.StagePlan;
 import io.sealflow.plan.StreamGraph;
@@ -101,7 +102,7 @@ final class StageOutputs {
         Arrays.stream(stored).map(column -> columns.get(0, column).cardinality()).toArray();
     return new StreamWriter(
         columns.stream().toArray(),
-        new Rebatcher(createWriter(stream, program, columns, storedColumns, columnCount)));
+        new Rebatcher(EntryRowLimit.computeRowLimit(graph, name), createWriter(stream, program, columns, storedColumns, columnCount)));
   }
 
   private Consumer<Batch> createWriter(

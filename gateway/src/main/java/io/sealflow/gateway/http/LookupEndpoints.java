@@ -195,9 +195,10 @@ final class LookupEndpoints {
       throw new IllegalArgumentException(
           "wait_ms must be a number from 0 to " + MAX_WAIT_MILLIS + ", but is " + waitMillis);
     }
-    long remainingMillis = Math.max(0, waitMillis - 1000 * request.getAge().toSeconds());
+    long queuedMillis = 1000 * request.getAge().toSeconds();
+    long remainingMillis = Math.max(0, waitMillis - queuedMillis);
     if (remainingMillis > DEFAULT_WAIT_MILLIS && !tryAdmitLongWait(request, memory)) {
-      remainingMillis = DEFAULT_WAIT_MILLIS;
+      remainingMillis = Math.max(0, DEFAULT_WAIT_MILLIS - queuedMillis);
     }
     String cursor = body.cursor != null ? body.cursor : request.getParameter("cursor");
     String time =

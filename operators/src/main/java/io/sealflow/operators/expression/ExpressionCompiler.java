@@ -145,6 +145,9 @@ public final class ExpressionCompiler {
   }
 
   private ConditionEvaluator compileIn(Expression.In in) {
+    if (IntegerSetEvaluator.appliesTo(in)) {
+      return new IntegerSetEvaluator(compileValue(in.operand()), in.candidates());
+    }
     Set<String> constants = new HashSet<>();
     for (Expression candidate : in.candidates()) {
       if (!(candidate instanceof Literal(_, String constant))) {

@@ -14,6 +14,7 @@ import io.sealflow.model.SealTerm;
 import io.sealflow.model.Signature;
 import io.sealflow.operators.RecordVersions;
 import io.sealflow.operators.row.ErrorSink;
+import io.sealflow.plan.EntryRowLimit;
 import io.sealflow.plan.OperatorCatalog;
 import io.sealflow.plan.Plan;
 import io.sealflow.plan.RecordedOrder;
@@ -194,7 +195,8 @@ public final class Planner {
         pipeline.zones(),
         source.fieldPaths(),
         source.retention() == null ? 0 : source.retention().toMillis(),
-        source.assignedField());
+        source.assignedField(),
+        EntryRowLimit.computeRowLimit(graph.getStreams(), source.name()));
   }
 
   private static ProducerGroup createGroup(Producers.Group group) {

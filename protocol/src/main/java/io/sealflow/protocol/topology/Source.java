@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMillis how long the archive keeps events for backtests; 0 keeps only those that a
  *     restore needs
  * @param assignedField the timestamp of {@code schema} that the log's writer sets, or null
+ * @param maxEntryRowCount the rows that a writer may put into one entry, if the feeds compute long
+ *     strings from each; otherwise 0
  */
 public record Source(
     String name,
@@ -48,7 +50,8 @@ public record Source(
     @SinceRevision(4) List<StoredZone> zones,
     @SinceRevision(4) Map<String, String> fieldPaths,
     @SinceRevision(4) long retentionMillis,
-    @SinceRevision(4) @Nullable String assignedField) {
+    @SinceRevision(4) @Nullable String assignedField,
+    @SinceRevision(5) int maxEntryRowCount) {
 
   /** What determines the values of a producer's record, and whether it is valid. */
   public record InputDefinition(
@@ -106,7 +109,8 @@ public record Source(
         List.of(),
         Map.of(),
         0,
-        null);
+        null,
+        0);
   }
 
   /**
@@ -138,7 +142,8 @@ public record Source(
         zones,
         fieldPaths,
         newRetentionMillis,
-        assignedField);
+        assignedField,
+        maxEntryRowCount);
   }
 
   /** Returns how often a replacement has changed the way in which a record is parsed. */
@@ -203,7 +208,8 @@ public record Source(
         zones,
         fieldPaths,
         retentionMillis,
-        newAssignedField);
+        newAssignedField,
+        maxEntryRowCount);
   }
 
   private Schema omitAssignedField(Schema all) {

@@ -74,7 +74,8 @@ public final class SourceEvolution {
         declared.zones(),
         declared.fieldPaths(),
         declared.retentionMillis(),
-        declared.assignedField());
+        declared.assignedField(),
+        declared.maxEntryRowCount());
   }
 
   /**

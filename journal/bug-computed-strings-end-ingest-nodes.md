@@ -1,0 +1,17 @@
+# A map that added 20 KB to each record ended all ingest nodes
+
+**Found by** an independent model-run test: 50,000 events of 50 bytes, and a `replace` in a template of 20 KB from a lookup table or a literal. All three ingest nodes ran out of a heap of 512 MiB.
+
+**Cause.** `SpanLimit` bounds how many entries are evaluated together, but an entry is evaluated as a whole. Its 8,192 short rows became 160 MB of strings, which the encoding copies.
+
+| Option | Result |
+|---|---|
+| Evaluate an entry in slices | Its chunk is still one message, at the server and at the reader. Chunks that end within an entry need a row index in every offset ([large records](large-records.md)) |
+| Fewer rows in every entry | Costs every pipeline throughput, and a longer template defeats any constant |
+| The plan limits the rows of an entry by the constants that its functions copy (chosen) | Pipelines that add at most 2 KB to a row are unchanged |
+
+**Fix.** `EntryRowLimit` follows literals and lookup values through the inline components. Producers get the result in `Source.maxEntryRowCount`, and a stage applies it to its output logs. It needs the rules V5.
+
+**Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings.
+
+**Tests.** `EntryRowLimitTest`, and `LargeEventTest.producerLimitsItsEntriesByTheComputedStrings`.
