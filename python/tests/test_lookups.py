@@ -136,6 +136,35 @@ sinks:
         self.assertEqual(first_wait.result().status, 503)
         self.assertEqual({connection.getresponse().status for connection in connections[1:]}, {503})
 
+    def test_long_waits_of_batches_block_no_other_batch(self):
+        keys = [str(index) for index in range(10_000)]
+        body = json.dumps({"keys": keys, "complete_before": "2100-01-01T00:00:00Z", "wait_ms": 30_000})
+        plain_connection, first_connection, *connections = self.open_connections(42)
+        first_connection.request("GET", "/v1/sinks/totals/keys/a?complete_before=2100-01-01T00:00:00Z&wait_ms=30000")
+        for connection in connections:
+            connection.request("POST", "/v1/sinks/totals/keys", body)
+
+        with ThreadPoolExecutor(1) as executor:
+            first_wait = executor.submit(first_connection.getresponse)
+            plain_connection.request("POST", "/v1/sinks/totals/keys", json.dumps({"keys": keys[:1000]}))
+            self.assertEqual(plain_connection.getresponse().status, 200)
+            self.assertFalse(first_wait.done())
+        self.assertEqual({connection.getresponse().status for connection in connections}, {503})
+
+    def test_idle_reads_let_other_reads_pass(self):
+        plain_connection, *connections = self.open_connections(401)
+        for connection in connections:
+            connection.request("GET", "/v1/sinks/errors?wait_ms=30000")
+
+        with ThreadPoolExecutor(1) as executor:
+            first_wait = executor.submit(connections[0].getresponse)
+            for _ in range(6):
+                plain_connection.request("GET", "/v1/sinks/errors")
+                response = plain_connection.getresponse()
+                self.assertEqual((response.status, response.read()), (200, b""))
+            self.assertFalse(first_wait.done())
+        self.assertEqual({connection.getresponse().status for connection in connections[1:]}, {200})
+
     def test_decimals_keep_every_digit(self):
         client, price = self.connect(), Decimal("9999999999999999.99")
         producer = client.open_producer("prices", "0")

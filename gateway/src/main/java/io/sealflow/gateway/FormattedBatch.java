@@ -1,5 +1,6 @@
 package io.sealflow.gateway;
 
+import io.sealflow.api.Schema;
 import io.sealflow.client.ConsumerException;
 import io.sealflow.client.Cursor;
 import io.sealflow.client.SinkBatch;
@@ -17,23 +18,35 @@ import org.jspecify.annotations.Nullable;
 
 /** The first {@code rowCount} records of {@code batch}, as JSON Lines in UTF-8. */
 public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  public static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
   private static final int MAX_BATCH_COUNT =
       2 * Math.min(16, Runtime.getRuntime().availableProcessors());
   private static final int ESTIMATED_BYTES_PER_FIELD = 32;
 
+  /** No further batch is added to those of one call once their field names exceed this. */
+  private static final long MAX_NAME_BYTES = 16 << 20;
+
+  /** Returns a lower bound of a record's text, which repeats the names of all fields. */
+  public static int computeMinRowBytes(Schema schema) {
+    return schema.getNames().stream().mapToInt(name -> name.length() + "\"\":0,".length()).sum();
+  }
+
   /**
-   * Waits briefly for a batch, and formats it and those that follow without a wait, in parallel.
+   * Waits {@code timeout} for a batch, and formats it and those that follow without a wait, in parallel.
    *
    * @param includesCursors whether each line holds a record and the cursor after it
    */
   public static List<FormattedBatch> pollBatches(
-      SinkConsumer consumer, long maxRowCount, boolean includesCursors, DecimalNotation decimals)
+      SinkConsumer consumer, Duration timeout, long maxRowCount, boolean includesCursors, DecimalNotation decimals)
       throws InterruptedException {
     List<Supplier<FormattedBatch>> tasks = new ArrayList<>();
-    for (long remaining = maxRowCount; remaining > 0 && tasks.size() < MAX_BATCH_COUNT; ) {
+    long rowBytes = computeMinRowBytes(consumer.getSchema());
+    for (long remaining = maxRowCount;
+        remaining > 0
+            && tasks.size() < MAX_BATCH_COUNT
+            && (maxRowCount - remaining) * rowBytes < MAX_NAME_BYTES; ) {
       SinkBatch batch =
-          tasks.isEmpty() ? consumer.poll(POLL_TIMEOUT) : pollAvailableBatch(consumer);
+          tasks.isEmpty() ? consumer.poll(timeout) : pollAvailableBatch(consumer);
       if (batch == null) {
         break;
       }
@@ -61,9 +74,10 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
 
   private static FormattedBatch formatBatch(
       SinkBatch batch, int rowCount, boolean includesCursors, DecimalNotation decimals) {
-    ByteArrayOutputStream text =
-        new ByteArrayOutputStream(rowCount * batch.getSchema().size() * ESTIMATED_BYTES_PER_FIELD);
-    try (JsonLinesWriter writer = new JsonLinesWriter(text, batch.getSchema(), decimals)) {
+    Schema schema = batch.getSchema();
+    int rowBytes = Math.max(computeMinRowBytes(schema), schema.size() * ESTIMATED_BYTES_PER_FIELD);
+    ByteArrayOutputStream text = new ByteArrayOutputStream(rowCount * rowBytes);
+    try (JsonLinesWriter writer = new JsonLinesWriter(text, schema, decimals)) {
       for (int row = 0; row < rowCount; row++) {
         if (includesCursors) {
           writer.writeRowWithCursor(

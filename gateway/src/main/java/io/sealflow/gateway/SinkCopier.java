@@ -5,6 +5,7 @@ import io.sealflow.client.SinkConsumer;
 import io.sealflow.gateway.format.DecimalNotation;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 
 /** Copies a limited number of a sink's records to JSON Lines, and tracks the cursor after them. */
@@ -35,9 +36,14 @@ public final class SinkCopier {
 
   /** Waits briefly for records, and writes and flushes them. Not after {@link #isAtLimit}. */
   public void copyBatches() throws IOException, InterruptedException {
+    copyBatches(FormattedBatch.POLL_TIMEOUT);
+  }
+
+  /** As {@link #copyBatches()}, but waits {@code timeout} for the first record. */
+  public void copyBatches(Duration timeout) throws IOException, InterruptedException {
     List<FormattedBatch> batches =
         FormattedBatch.pollBatches(
-            consumer, maxRecordCount - recordCount, includesCursors, decimals);
+            consumer, timeout, maxRecordCount - recordCount, includesCursors, decimals);
     for (FormattedBatch batch : batches) {
       output.write(batch.text());
       recordCount += batch.rowCount();

@@ -6,6 +6,7 @@ import io.sealflow.client.Cursor;
 import io.sealflow.client.MissedRecords;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkConsumer;
+import io.sealflow.gateway.FormattedBatch;
 import io.sealflow.gateway.SinkCopier;
 import io.sealflow.gateway.format.DecimalNotation;
 import java.io.ByteArrayOutputStream;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of consumers. They keep no state between requests. */
@@ -24,6 +26,9 @@ final class SinkEndpoints {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration YIELD_PERIOD = Duration.ofMillis(50);
+
+  /** Replaces the usual poll timeout while other requests wait for the memory of this read. */
+  private static final Duration CONTENDED_POLL_TIMEOUT = Duration.ofMillis(1);
 
   /** A consumer's read-ahead, its formatted batches, and the growing body with its copy. */
   private static final long READ_BYTES = 6L * Request.MAX_BODY_BYTES;
@@ -38,6 +43,7 @@ final class SinkEndpoints {
   }
 
   private final SinkOutages outages = new SinkOutages(READ_TIMEOUT);
+  private final AtomicInteger yieldingReadCount = new AtomicInteger();
   private final SealflowClient client;
   private final SubscriptionChanges subscriptions;
   private final MemorySemaphore memory;
@@ -114,9 +120,13 @@ final class SinkEndpoints {
         return Outcome.WAITING;
       }
       Outcome outcome;
+      long sliceStartNanos = System.nanoTime();
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
         long startNanos = System.nanoTime();
-        SinkCopier copier = new SinkCopier(consumer, body, limit, false, decimals);
+        long fittingCount =
+            1 + Request.MAX_BODY_BYTES / FormattedBatch.computeMinRowBytes(consumer.getSchema());
+        SinkCopier copier =
+            new SinkCopier(consumer, body, Math.min(limit, fittingCount), false, decimals);
         outcome = copyRecords(consumer, copier, isProbe);
         request.setHeader("Sealflow-Cursor", copier.getCursor().toString());
         reportMissedRecords(request, consumer);
@@ -135,10 +145,28 @@ final class SinkEndpoints {
         request.releaseMemory();
         Semaphore permits = request.getHeldPermits();
         request.releasePermit();
-        Thread.sleep(YIELD_PERIOD);
+        yieldToOtherReads(outcome == Outcome.WAITING ? System.nanoTime() - sliceStartNanos : 0);
         request.acquirePermit(permits);
       }
       return outcome;
+    }
+
+    /**
+     * Sleeps so that all idle reads together hold at most about half of the memory. Otherwise a
+     * read that has records would queue behind one time slice of each.
+     */
+    private void yieldToOtherReads(long idleSliceNanos) throws InterruptedException {
+      long concurrentReadCount = Math.max(1, memory.getCapacityBytes() / READ_BYTES);
+      long sliceNanos = Math.min(idleSliceNanos, FormattedBatch.POLL_TIMEOUT.toNanos());
+      long sleepNanos =
+          Math.min(
+              2 * sliceNanos * yieldingReadCount.incrementAndGet() / concurrentReadCount,
+              waitEndNanos - System.nanoTime());
+      try {
+        Thread.sleep(Duration.ofNanos(Math.max(YIELD_PERIOD.toNanos(), sleepNanos)));
+      } finally {
+        yieldingReadCount.decrementAndGet();
+      }
     }
 
     private boolean delaysOtherRequests() {
@@ -162,7 +190,8 @@ final class SinkEndpoints {
       long startNanos = System.nanoTime();
       Duration wait = Duration.ofNanos(Math.max(0, waitEndNanos - startNanos));
       while (!isFull(copier)) {
-        copier.copyBatches();
+        copier.copyBatches(
+            delaysOtherRequests() ? CONTENDED_POLL_TIMEOUT : FormattedBatch.POLL_TIMEOUT);
         long elapsedNanos = System.nanoTime() - startNanos;
         boolean hasRecords = copier.getRecordCount() > 0;
         if (consumer.hasCaughtUp()) {

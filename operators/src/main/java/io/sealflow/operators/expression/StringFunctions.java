@@ -24,7 +24,7 @@ final class StringFunctions {
           defineBinary(ScalarFunction.STRPOS, StringFunctions::findPosition),
           defineBinary(ScalarFunction.STARTS_WITH, String::startsWith),
           defineBinary(ScalarFunction.ENDS_WITH, String::endsWith),
-          defineBinary(ScalarFunction.CONTAINS, String::contains),
+          defineBinary(ScalarFunction.CONTAINS, (text, part) -> new StringSearch(part).findIndex(text, 0) >= 0),
           defineBinary(ScalarFunction.LIKE, StringFunctions::matchesPattern),
           Map.entry(ScalarFunction.SUBSTRING, StringFunctions::getSubstring),
           Map.entry(ScalarFunction.SPLIT_PART, StringFunctions::getPart),
@@ -50,7 +50,7 @@ final class StringFunctions {
   }
 
   private static long findPosition(String text, String part) {
-    int index = text.indexOf(part);
+    int index = new StringSearch(part).findIndex(text, 0);
     return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
   }
 
@@ -78,15 +78,21 @@ final class StringFunctions {
     if (index == 0) {
       throw new IllegalArgumentException("the index of split_part is 0");
     }
+    List<String> parts = splitText(text, delimiter);
+    long offset = index > 0 ? index - 1 : parts.size() + index;
+    return offset >= 0 && offset < parts.size() ? parts.get((int) offset) : "";
+  }
+
+  private static List<String> splitText(String text, String delimiter) {
+    StringSearch search = new StringSearch(delimiter);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end; !delimiter.isEmpty() && (end = text.indexOf(delimiter, start)) >= 0; ) {
+    for (int end; !delimiter.isEmpty() && (end = search.findIndex(text, start)) >= 0; ) {
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
     }
     parts.add(text.substring(start));
-    long offset = index > 0 ? index - 1 : parts.size() + index;
-    return offset >= 0 && offset < parts.size() ? parts.get((int) offset) : "";
+    return parts;
   }
 
   private static String concatenateAll(Object[] values) {
@@ -96,6 +102,9 @@ final class StringFunctions {
   private static String replaceAll(Object[] values) {
     String text = (String) values[0];
     String target = (String) values[1];
+    if (target.length() > StringSearch.MAX_SHORT_LENGTH) {
+      return String.join((String) values[2], splitText(text, target));
+    }
     return target.isEmpty() ? text : text.replace(target, (String) values[2]);
   }
 
@@ -109,8 +118,26 @@ final class StringFunctions {
     return extreme;
   }
 
+  /** Matches a pattern without {@code _} in linear time. */
+  private static boolean matchesSegments(String text, List<String> segments) {
+    if (segments.size() == 1) {
+      return text.equals(segments.getFirst());
+    }
+    int index = text.startsWith(segments.getFirst()) ? segments.getFirst().length() : -1;
+    for (String segment : segments.subList(1, segments.size() - 1)) {
+      int start = index < 0 ? -1 : new StringSearch(segment).findIndex(text, index);
+      index = start < 0 ? -1 : start + segment.length();
+    }
+    return index >= 0
+        && index <= text.length() - segments.getLast().length()
+        && text.endsWith(segments.getLast());
+  }
+
   /** Backtracks only to the last {@code %}, so that no pattern takes exponential time. */
   private static boolean matchesPattern(String text, String pattern) {
+    if (pattern.length() > StringSearch.MAX_SHORT_LENGTH && pattern.indexOf('_') < 0) {
+      return matchesSegments(text, splitText(pattern, "%"));
+    }
     int textIndex = 0;
     int patternIndex = 0;
     int retryPatternIndex = -1;
