@@ -8,9 +8,9 @@
 |---|---|
 | Evaluate an entry in slices | Its chunk is still one message, at the server and at the reader. Chunks that end within an entry need a row index in every offset ([large records](large-records.md)) |
 | Fewer rows in every entry | Costs every pipeline throughput, and a longer template defeats any constant |
-| The plan limits the rows of an entry by the constants that its functions copy (chosen) | Pipelines that add at most 2 KB to a row are unchanged |
+| The plan limits the rows of an entry by the constants that its functions copy (chosen) | Pipelines that add at most 1 KB to a row are unchanged |
 
-**Fix.** `EntryRowLimit` follows literals and lookup values through the inline components. Producers get the result in `Source.maxEntryRowCount`, and a stage applies it to its output logs. It needs the rules V5.
+**Fix.** `EntryRowLimit` follows literals and lookup values through the inline components. Producers get the result in `Source.maxEntryRowCount`, and a stage applies it to its output logs. It needs the rules V5. That alone still ended the nodes, because five spans of 32 MB and a copy of each chunk for every reader exceed that heap. So `SpanLimit` now shrinks with the heap.
 
 **Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings.
 

@@ -28,10 +28,10 @@ class EntryRowLimitTest {
       delimiter = ';',
       quoteCharacter = '"',
       value = {
-        "name || LONG; text; 1024",
-        "name || LONG; upper(text); 512",
-        "LONG; text || name; 512",
-        "CASE WHEN name = '' THEN LONG ELSE name END; trim(text); 1024",
+        "name || LONG; text; 512",
+        "name || LONG; upper(text); 256",
+        "LONG; text || name; 256",
+        "CASE WHEN name = '' THEN LONG ELSE name END; trim(text); 512",
         "LONG; text; 0",
         "CASE WHEN name IN (LONG, 'a') THEN lower(name) ELSE name END; text || '!'; 0",
         "date_format(time, 'yyyy', 'Europe/London'); text || name; 0"

@@ -97,7 +97,7 @@ class LargeEventTest {
 
     sendEvents(producer, 0, 1000);
 
-    assertThat(rowCounts).isNotEmpty().allMatch(count -> count * suffixLength <= 16 << 20);
+    assertThat(rowCounts).isNotEmpty().allMatch(count -> count * suffixLength <= 8 << 20);
     assertThat(readIds(client, 60, suffixLength)).hasSize(60);
   }
 

@@ -17,10 +17,10 @@ import java.util.stream.LongStream;
  * that memory.
  */
 public final class EntryRowLimit {
-  private static final long MAX_COMPUTED_CHARACTERS = 16 << 20;
+  private static final long MAX_COMPUTED_CHARACTERS = 8 << 20;
 
   /** Rows that add at most this many characters are within the other limits of an entry. */
-  private static final long NEGLIGIBLE_ROW_CHARACTERS = 2 << 10;
+  private static final long NEGLIGIBLE_ROW_CHARACTERS = 1 << 10;
 
   /** The columns of lookup tables that {@link #fieldLength} does not include yet. */
   private final List<Component.Lookup> unmeasuredLookups = new ArrayList<>();

@@ -5,7 +5,9 @@ package io.sealflow.storage.feed;
  * each row. A map or lookup can make those far more than the stored bytes.
  */
 final class SpanLimit {
-  private static final long MAX_COMPUTED_BYTES = 32 << 20;
+  /** Up to five spans are evaluated at a time, and each reader gets its own copy of a chunk. */
+  private static final long MAX_COMPUTED_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
 
   /** Feeds with small rows alternate with the others, so one span must not undo the estimate. */
   private static final double DECAY_FACTOR = 0.9;
