@@ -110,7 +110,8 @@ class RetryResolverTest {
         List.of(),
         paths,
         0,
-        null, 0);
+        null,
+        0);
   }
 
   /** Numbers the rows from 0. {@code values} maps a row and a field to a value. */

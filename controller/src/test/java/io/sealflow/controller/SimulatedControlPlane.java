@@ -222,7 +222,8 @@ final class SimulatedControlPlane {
             List.of(),
             Map.of(),
             0,
-            null, 0);
+            null,
+            0);
     deploy(
         new Topology(
             base.name(),

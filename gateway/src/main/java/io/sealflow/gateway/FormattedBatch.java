@@ -32,12 +32,17 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
   }
 
   /**
-   * Waits {@code timeout} for a batch, and formats it and those that follow without a wait, in parallel.
+   * Waits {@code timeout} for a batch, and formats it and those that follow without a wait, in
+   * parallel.
    *
    * @param includesCursors whether each line holds a record and the cursor after it
    */
   public static List<FormattedBatch> pollBatches(
-      SinkConsumer consumer, Duration timeout, long maxRowCount, boolean includesCursors, DecimalNotation decimals)
+      SinkConsumer consumer,
+      Duration timeout,
+      long maxRowCount,
+      boolean includesCursors,
+      DecimalNotation decimals)
       throws InterruptedException {
     List<Supplier<FormattedBatch>> tasks = new ArrayList<>();
     long rowBytes = computeMinRowBytes(consumer.getSchema());
@@ -45,8 +50,7 @@ public record FormattedBatch(SinkBatch batch, int rowCount, byte[] text) {
         remaining > 0
             && tasks.size() < MAX_BATCH_COUNT
             && (maxRowCount - remaining) * rowBytes < MAX_NAME_BYTES; ) {
-      SinkBatch batch =
-          tasks.isEmpty() ? consumer.poll(timeout) : pollAvailableBatch(consumer);
+      SinkBatch batch = tasks.isEmpty() ? consumer.poll(timeout) : pollAvailableBatch(consumer);
       if (batch == null) {
         break;
       }

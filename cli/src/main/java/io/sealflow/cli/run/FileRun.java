@@ -182,7 +182,12 @@ public final class FileRun implements AutoCloseable {
       CompletableFuture<Void> lastCommit = CompletableFuture.completedFuture(null);
       while (!ends.isDone() || !consumer.hasReached(ends.join())) {
         for (FormattedBatch batch :
-            FormattedBatch.pollBatches(consumer, FormattedBatch.POLL_TIMEOUT, Long.MAX_VALUE, false, DecimalNotation.NUMBER)) {
+            FormattedBatch.pollBatches(
+                consumer,
+                FormattedBatch.POLL_TIMEOUT,
+                Long.MAX_VALUE,
+                false,
+                DecimalNotation.NUMBER)) {
           file.appendRecords(batch.batch().getEntry().log(), batch.text(), batch.rowCount());
           // Commits only let the cluster free its disks.
           lastCommit = lastCommit.isDone() ? consumer.commit(batch.getCursor()) : lastCommit;

@@ -102,7 +102,9 @@ final class StageOutputs {
         Arrays.stream(stored).map(column -> columns.get(0, column).cardinality()).toArray();
     return new StreamWriter(
         columns.stream().toArray(),
-        new Rebatcher(EntryRowLimit.computeRowLimit(graph, name), createWriter(stream, program, columns, storedColumns, columnCount)));
+        new Rebatcher(
+            EntryRowLimit.computeRowLimit(graph, name),
+            createWriter(stream, program, columns, storedColumns, columnCount)));
   }
 
   private Consumer<Batch> createWriter(

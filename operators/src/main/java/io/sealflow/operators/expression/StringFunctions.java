@@ -24,7 +24,9 @@ final class StringFunctions {
           defineBinary(ScalarFunction.STRPOS, StringFunctions::findPosition),
           defineBinary(ScalarFunction.STARTS_WITH, String::startsWith),
           defineBinary(ScalarFunction.ENDS_WITH, String::endsWith),
-          defineBinary(ScalarFunction.CONTAINS, (text, part) -> new StringSearch(part).findIndex(text, 0) >= 0),
+          defineBinary(
+              ScalarFunction.CONTAINS,
+              (text, part) -> new StringSearch(part).findIndex(text, 0) >= 0),
           defineBinary(ScalarFunction.LIKE, StringFunctions::matchesPattern),
           Map.entry(ScalarFunction.SUBSTRING, StringFunctions::getSubstring),
           Map.entry(ScalarFunction.SPLIT_PART, StringFunctions::getPart),
