@@ -124,7 +124,7 @@ final class SinkEndpoints {
       try (SinkConsumer consumer = client.openConsumer(options).join()) {
         long startNanos = System.nanoTime();
         long fittingCount =
-            1 + Request.MAX_BODY_BYTES / FormattedBatch.computeMinRowBytes(consumer.getSchema());
+            1L + Request.MAX_BODY_BYTES / FormattedBatch.computeMinRowBytes(consumer.getSchema());
         SinkCopier copier =
             new SinkCopier(consumer, body, Math.min(limit, fittingCount), false, decimals);
         outcome = copyRecords(consumer, copier, isProbe);
