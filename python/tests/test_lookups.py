@@ -28,6 +28,9 @@ sources:
   prices:
     fields: {price: {type: decimal, scale: 2}, units: {type: decimal, scale: 0}, time: timestamp, weight: float64}
     seal: [time]
+  scores:
+    fields: {score: float64, id: int64, time: timestamp}
+    seal: [time]
   notes:
     fields: {id: int64, time: timestamp, text: string}
     seal: [time]
@@ -39,6 +42,7 @@ components:
   hourly: {type: aggregate, input: payments, by: [merchant, hour], compute: {total: sum(amount)}}
 sinks:
   - payments
+  - {stream: scores, key: [score]}
   - {stream: notes, key: [id]}
   - {stream: versions, key: [id]}
   - {stream: prices, key: [price]}
@@ -175,6 +179,17 @@ sinks:
         for record in (answer.record, *self.read_records(client.open_consumer("prices"), 1)):
             values = [record["price"], record["units"], record["weight"]]
             self.assertEqual(repr(values), repr([price, Decimal(3), 0.1]))
+
+    def test_keys_may_be_nan_or_infinite(self):
+        client, scores = self.connect(), [float("nan"), float("inf"), float("-inf"), 0.1]
+        producer = client.open_producer("scores", "0")
+        producer.send([{"score": score, "id": index, "time": START} for index, score in enumerate(scores)])
+        producer.seal(START + HOUR)
+
+        answers = client.open_table("scores").get_many(scores, complete_before=START + HOUR)
+        self.assertEqual([answer.record["id"] for answer in answers], [0, 1, 2, 3])
+        with self.assert_error_code("INVALID_KEY"):
+            client.open_table("versions").get(float("nan"))
 
     def test_limited_credential_looks_up_only_its_sink(self):
         credential_file = self.directory / "authorization.pem"
