@@ -59,6 +59,7 @@ C ends its session for the pair, so if B dies for good during the founding, A an
 - B's machine has rebooted, B runs in a new container, or its disk lacks an acknowledged entry. The argument above covers these.
 - B or C restarts again during the founding, both have restarted, or the voters were changing when A fell silent.
 - B was the leader, and was killed between sending an entry and writing it.
+- C still leads when B returns, as it may with slow disks or links, and begins to admit B. No test has shown this.
 - The cluster has feature level 4.
 
 **Tests.** `SilentControllerTest`, and in `RatisConsensusTest`, `aRestartBesideASilentControllerKeepsALeader` and `anOldDiskBesideASilentControllerFoundsNoGroup`.
