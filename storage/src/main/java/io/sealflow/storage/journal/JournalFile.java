@@ -32,7 +32,7 @@ final class JournalFile {
   private static final int CHECKED_HEADER_BYTES = 24;
   private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
   private static final int SECOND_HEADER_POSITION = 4096;
-  private static final int FIRST_RECORD_POSITION = SECOND_HEADER_POSITION + HEADER_BYTES;
+  static final int FIRST_RECORD_POSITION = SECOND_HEADER_POSITION + HEADER_BYTES;
 
   final String name;
   final DiskFile file;
@@ -74,6 +74,14 @@ final class JournalFile {
     writePosition = FIRST_RECORD_POSITION;
     writeHeaders();
     allocatedBytes = file.getSize();
+  }
+
+  /** Frees the blocks after the last record, which an earlier use or preallocation has left. */
+  void truncateUnusedBlocks() {
+    if (allocatedBytes > writePosition) {
+      file.truncate(writePosition);
+      allocatedBytes = writePosition;
+    }
   }
 
   /** Lists a record, so that compaction and scrubbing can find it in the index. */

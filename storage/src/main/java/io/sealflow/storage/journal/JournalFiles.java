@@ -128,13 +128,13 @@ final class JournalFiles {
 
   /**
    * Returns the bytes of {@code file} that take no further record. A file from before a restart is
-   * never continued. The rest of one that a large record did not fit is omitted, since a copy would
-   * not free it.
+   * never continued. The headers, and the rest of a file that a large record did not fit, are
+   * omitted, since a copy would not free them.
    */
   long getOccupiedBytes(JournalFile file) {
-    return file.generation <= lastInheritedGeneration
-        ? Math.max(fileBytes, file.writePosition)
-        : file.writePosition;
+    boolean isInherited = file.generation <= lastInheritedGeneration;
+    long endPosition = isInherited ? Math.max(fileBytes, file.writePosition) : file.writePosition;
+    return endPosition - JournalFile.FIRST_RECORD_POSITION;
   }
 
   /** The files of an earlier start may be larger, and count with their records. */
@@ -156,6 +156,10 @@ final class JournalFiles {
   JournalFile getFileFor(int recordBytes) {
     JournalFile file = activeFile;
     if (file == null || !hasCapacity(file, recordBytes)) {
+      // Compaction reuses files, each of which would otherwise grow to its largest contents.
+      if (file != null && directory.getFreeBytes() < reserveBytes) {
+        file.truncateUnusedBlocks();
+      }
       file = freeFiles.isEmpty() ? createFile() : freeFiles.removeFirst();
       file.reset(++lastGeneration, loop.getRandom().nextLong());
       addUsedFile(file);
