@@ -23,7 +23,7 @@ The changes were not measured singly.
 ## Sorting keys filled the disk
 
 In 2 of 50 further seeds a disk ran out of space. The close of a stored window sorts its keys in scratch files, which tested no space. The step now waits with an alarm at 3/16 of the reserve.
-Test: `ShortDiskTest.closeOfAStoredWindowWaitsForSpaceToSortItsKeys`. The index of key seals (`StoredSealIndex`) writes scratch files without a test too; no run has shown that.
+Test: `ShortDiskTest.closeOfAStoredWindowWaitsForSpaceToSortItsKeys`. The [index of key seals](bug-seal-index-fills-disk.md) had the same fault.
 
 ## A fault of the test
 

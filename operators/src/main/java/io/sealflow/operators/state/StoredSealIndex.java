@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Does for the stored partitions of one window what {@link SealKeyIndex} does for its slots. Runs
  * are in the order of a hash, so a seal of a key range would otherwise scan them all. The index is
- * a temporary store, which a restart builds again. It may list removed partitions.
+ * a temporary store, which a restart builds again. It may list removed partitions. On a short disk
+ * there is none, and steps scan.
  *
  * <pre>
  * key:   UNORDERED storedKey | ORDERED sealKey storedKey
@@ -53,7 +54,7 @@ final class StoredSealIndex {
   private WriteBatch pendingWrites = new WriteBatch();
   private int stepCount;
 
-  /** Null during the first steps. */
+  /** Null during the first steps, and during those after an abandoned build. */
   private @Nullable SortedStore entries;
 
   StoredSealIndex(StoredPartitions stored, SealKeyIndex.Owner owner, int[] gateColumns) {
@@ -75,15 +76,29 @@ final class StoredSealIndex {
     entries = stored.cache.openTemporaryStore(0);
     StoreCursor cursor = stored.scanWindow(window);
     WriteBatch[] batch = {new WriteBatch()};
+    long[] byteCount = {0};
     return () -> {
       EntryChunk chunk = EntryChunk.readChunk(cursor, stored.cache.getBatchBytes());
       addEntries(stored.keyCodec.decodeKeys(chunk.keys()), chunk.keys(), batch[0]);
       if (chunk.isLast() || batch[0].getByteCount() > stored.cache.getBatchBytes()) {
+        byteCount[0] += batch[0].getByteCount();
+        // The index leaves as much space as it takes, for evictions and for its own merges.
+        if (!stored.cache.hasDiskSpace(byteCount[0] + batch[0].getByteCount())) {
+          abandonBuild();
+          return true;
+        }
         getEntries().writeBatch(batch[0]);
         batch[0] = new WriteBatch();
       }
       return chunk.isLast();
     };
+  }
+
+  private void abandonBuild() {
+    deleteEntries();
+    entries = null;
+    pendingWrites = new WriteBatch();
+    stepCount = 0;
   }
 
   /** Adds partitions that have not been on disk. {@link #flushWrites} must follow. */
