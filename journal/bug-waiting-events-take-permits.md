@@ -10,8 +10,6 @@ It was a model-written lead, which a test on real processes examined.
 
 **Cost.** Eight fewer concurrent requests with events. While 56 are stalled, a producer with credit gets 503 too, where it used to wait behind 64.
 
-**Not fixed.** A seal must follow its own producer's events. It gets 503 until an abandoned request of that name has timed out.
-
 **Test.** `GatewayBackpressureTest`.
 
 ## Producers without credit starved one with credit
@@ -43,3 +41,17 @@ and the retry is refused at once. Only a request that loses its credit while it 
 With the same load it now waits for a refusal for disk space, and also requires that a producer with credit saves its events.
 
 An independent, model-run review found that this left the limit of 56 requests without a test. `.commitsPassEventsThatHaveExhaustedTheirPermits` now reaches it while the ingest nodes are down, and requires the refusal and a stored subscription. No test saves a seal in that state.
+
+## A seal behind an abandoned request
+
+**Symptom.** A client gave up a request at a full journal, and sealed. It got 503 until the gateway's timeout of 30 s had ended that request, although a log without credit takes marks.
+
+**Cause.** The requests of one name run one at a time, and the wait for credit ignored the connection.
+
+**Fix.** A request whose client has disconnected stops waiting: at once if it has sent nothing, and otherwise after 5 s without credit, which ends its session.
+
+**Rejected.** Letting any seal end the waiting request. A client that still awaits its events would find them late.
+
+**Cost.** A seal that follows the disconnection within 50 ms, or within those 5 s, can still get 503. A proxy that keeps its connection open hides the client's end.
+
+**Test.** `GatewayBackpressureTest.sealDoesNotWaitForTheTimeoutOfAnAbandonedRequest`.

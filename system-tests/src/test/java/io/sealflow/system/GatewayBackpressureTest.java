@@ -1,5 +1,8 @@
 package io.sealflow.system;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Future;
+import java.time.Duration;
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +40,10 @@ class GatewayBackpressureTest {
 
   private static final String PERMIT_REFUSAL = "still waiting for the ingest nodes";
   private static final int WRITE_PERMIT_COUNT = 64;
+
+  /** Three of these are less than the gateway's timeout of 30 s. */
+  private static final int CLIENT_TIMEOUT_SECONDS = 8;
+
   private static final ClusterLayout LAYOUT =
       new ClusterLayout(1, 3, 3, 1, Map.of("memory", "1GiB", "disk_budget", "64MiB"));
 
@@ -86,6 +93,36 @@ class GatewayBackpressureTest {
       assertThat(replies.take().get().body()).contains(PERMIT_REFUSAL);
       assertThat(gateway.send("PUT", "/v1/sinks/events/subscriptions/reader", "").status())
           .isEqualTo(200);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  /** The first abandoned request waits within its session, and the second before it. */
+  @Test
+  void sealDoesNotWaitForTheTimeoutOfAnAbandonedRequest() throws Exception {
+    LocalCluster cluster = LocalCluster.start(directory, LAYOUT);
+    var executor = Executors.newVirtualThreadPerTaskExecutor();
+    try (var _ = new DeployedPipeline(cluster, PIPELINE, 1)) {
+      GatewayClient gateway = createClient(cluster);
+      int sequence = 0;
+      for (int hour = 1; hour <= 2; ) {
+        String path = PRODUCERS + "0/events?first_sequence=" + sequence;
+        Future<Reply> reply = executor.submit(() -> gateway.post(path, EVENT));
+        try {
+          sequence += reply.get(CLIENT_TIMEOUT_SECONDS, TimeUnit.SECONDS).status() == 200 ? 1 : 0;
+        } catch (TimeoutException _) {
+          reply.cancel(true);
+          String seal = "{\"before\":\"2026-01-01T0%d:00:00Z\"}".formatted(hour++);
+          long startNanos = System.nanoTime();
+          waitUntil(
+              "the abandoned request has ended",
+              () -> !gateway.post(PRODUCERS + "0/seal", seal).body().contains("earlier request"));
+          assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+              .isLessThan(Duration.ofSeconds(2 * CLIENT_TIMEOUT_SECONDS));
+          assertThat(gateway.post(PRODUCERS + "0/seal", seal).status()).isEqualTo(200);
+        }
+      }
     } finally {
       executor.shutdownNow();
     }

@@ -70,7 +70,7 @@ final class EventPermits {
     for (Backpressure backpressure = producer.findBackpressure();
         backpressure != null;
         backpressure = producer.findBackpressure()) {
-      if (!holder.tryKeepWaiting(backpressure) || System.nanoTime() - deadlineNanos > 0) {
+      if (!holder.tryKeepWaiting(backpressure) || !holder.request.isClientConnected() || System.nanoTime() - deadlineNanos > 0) {
         throw HttpFailure.fromException(createFailure(backpressure));
       }
       try {
@@ -122,7 +122,8 @@ final class EventPermits {
 
     /**
      * Exchanges the permits if the pool has room. Returns false if the request must fail, because
-     * its producer is stalled and it holds permits, or memory for which another request waits.
+     * its producer is stalled and it holds permits, or memory for which another request waits. So
+     * must a stalled one whose client has disconnected, because its producer's seals wait for it.
      */
     synchronized boolean tryKeepWaiting(Backpressure backpressure) {
       if (permit != null) {
@@ -134,7 +135,7 @@ final class EventPermits {
         }
       }
       return backpressure.duration().toNanos() < FailFastSemaphore.STALL_TIMEOUT_NANOS
-          || (permit == null && !request.delaysOthers(POLL_PERIOD));
+          || (permit == null && request.isClientConnected() && !request.delaysOthers(POLL_PERIOD));
     }
 
     /** Only the end of a session releases the events that wait in it. */
