@@ -18,7 +18,7 @@ An ordered shard cannot choose its input, and its sequencer had cut a whole back
 
 ## Rejected, failed and left open
 
-Priority for feedback is not enough by itself: a fast shard can fill the log that a slow one reads. A larger reserve only moves the deadlock. Not fixed: a cycle that multiplies its records beyond the reserve.
+Priority for feedback is not enough by itself: a fast shard can fill the log that a slow one reads. A larger reserve only moves the deadlock. A cycle that multiplies its records beyond the reserve [now spills](full-disk-waits.md#a-cycle-that-multiplies-its-records).
 
 ## Cost
 

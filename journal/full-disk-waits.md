@@ -1,6 +1,6 @@
 # Waits for disk space that remain
 
-`FullDiskWaitTest` has the first two as expected failures. No fix was built for any of these; the options come from reading the code.
+`FullDiskWaitTest` has the first two as expected failures.
 
 ## A source that is far ahead fills the workers' own disks
 
@@ -9,15 +9,26 @@ The workers know that the source leads (`SourceWaits`), but only ingest nodes on
 | Option | Why not |
 |---|---|
 | The shard leaves the leading source in its logs, as it does a [leading producer](bug-unsealed-output-stops-at-half-disk.md) | Steps are applied in order. Those of the leading source precede the ones that release its rows, and need all of its rows |
-| The workers report the lead, and the controllers defer that source's steps | It should work: the source then leads within itself, which the journals and shards already limit. It needs a field in the shard's status, and a rule for stages that await different sources |
+| The workers report the lead, and the controllers defer that source's steps | Prototyped and withdrawn, as below |
 
-**A lead.** With one batch of 2,000 rows for each second, which takes four fifths of a journal file, the same test left an ingest node 64,105 bytes, just under the sixteenth of the reserve that it requires.
-The journal had 3.6 MiB of entries in 4.9 MiB of files. The cause was not isolated, and the test now sends eight smaller batches.
+In the prototype, each worker passed its `SourceWaits` to the leader through a shared variable, with the sealed bits only once its shards had half of their space. `StepCommitter` treated a leading source like a held one.
+The test then drained by itself. The workers' disks stayed below 2.1 of 5.2 MB, and below 3.2 MB after a pause of all workers for 10 s. It was withdrawn, because it trades one stop for others:
+
+- The rule looks at a buffer's oldest rows. If those await a key that the other source never seals, the deferral never ends, although the later rows need only the deferred steps. Withheld credit still lets marks pass, so today's rule lacks that stop.
+- Stages that read only the leading source would wait for another source's seals, which breaks promise 6 where it holds today.
+- Steps cannot be withdrawn. A new leader, or the end of a deferral, commits the whole backlog before the next report.
+
+These three follow from the code, and were not run. A fix has to let a shard apply the steps of two sources out of order.
 
 ## A cycle that multiplies its records
 
 [Feedback goes first](bug-cycle-at-full-journal.md), but a log is read in its order, so the cycle holds a whole generation of records. Admitting less input only helps until one record's descendants exceed the reserve.
 
-## An archive with a journal of a few seconds
+**Fixed for stateless and other `ARRIVAL` cycles.** A stalled shard already spilled the rest of a chunk, and a checkpoint holds spilled output. It now also starts further chunks of the cycle's feeds (`OutputLog.canSpillFeedback`), so the checkpoint passes them and the log is truncated.
+512,000 records of 2,000 then drained in 16 s through journals of 5 MB, with at most 8 MB on each worker. Test: `FullDiskWaitTest.cycleThatMultipliesItsRecordsSpillsToTheWorkers`.
 
-Space returns only after [a checkpoint, its upload, a restore point and a truncation](bug-restore-points-stop.md#truncation-never-ran-between-two-captures). Truncating earlier would lose what the latest restore point needs. It has no reproduction on the present code.
+**Cost.** Such a cycle can fill the workers' spill space. **Open.** A generation that exceeds the workers' disks too, and a cycle through an order: no checkpoint can hold the queued entries of a computed log.
+
+## Related, and fixed
+
+[An archive with a journal of a few seconds](bug-simulation-timeout-on-small-journals.md), and [large batches on an ingest node's disk](bug-endless-journal-compaction.md).

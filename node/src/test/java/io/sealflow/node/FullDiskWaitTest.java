@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import org.junit.jupiter.api.Test;
 import static io.sealflow.node.SmallDiskCluster.JOURNAL;
 import static io.sealflow.node.SmallDiskCluster.RESERVE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Expected failures: these pipelines wait until their disks are enlarged, and are then complete.
- * Each also runs without its trigger. See journal/full-disk-waits.md.
+ * The known bugs are expected failures: their pipelines wait until the disks are enlarged, and are
+ * then complete. Each also runs without its trigger. See journal/full-disk-waits.md.
  */
 class FullDiskWaitTest {
   private static final int BATCH_ROW_COUNT = 250;
@@ -77,11 +78,31 @@ class FullDiskWaitTest {
     assertThat(cluster.sumCounts("totals")).isEqualTo(2 * secondCount * ROWS_PER_SECOND);
   }
 
+  /** One generation of the cycle exceeds the journals' disks. */
+  @Test
+  void cycleThatMultipliesItsRecordsSpillsToTheWorkers() {
+    cluster.getSeparateWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 30));
+
+    long expectedCount = startCycle(true);
+
+    assertThat(cluster.sumCounts("totals")).isEqualTo(expectedCount);
+  }
+
+  /** One generation of the cycle exceeds the journals' and the workers' disks together. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void knownBugCycleThatMultipliesItsRecordsFillsTheJournals(boolean isMultiplying) {
+  void knownBugCycleThatMultipliesItsRecordsFillsAllDisks(boolean isMultiplying) {
+    long expectedCount = startCycle(isMultiplying);
+    cluster.runFor(STALL);
+
+    assertThat(cluster.sumAvailableCounts("totals") == expectedCount).isEqualTo(!isMultiplying);
+    enlargeDisks();
+    assertThat(cluster.sumCounts("totals")).isEqualTo(expectedCount);
+  }
+
+  /** Returns the expected number of records in the sink. */
+  private long startCycle(boolean isMultiplying) {
     int depth = 9;
-    cluster.getSeparateWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 30));
     cluster.deployPipeline(
         SOURCES
             + """
@@ -97,14 +118,8 @@ class FullDiskWaitTest {
             """
                 .formatted(depth, isMultiplying ? depth : 0),
         1);
-    long expectedCount = ROWS_PER_SECOND << (isMultiplying ? depth - 1 : 0);
-
     cluster.waitFor(sendSeconds(openProducer("events"), 1));
-    cluster.runFor(STALL);
-
-    assertThat(cluster.sumAvailableCounts("totals") == expectedCount).isEqualTo(!isMultiplying);
-    enlargeDisks();
-    assertThat(cluster.sumCounts("totals")).isEqualTo(expectedCount);
+    return ROWS_PER_SECOND << (isMultiplying ? depth - 1 : 0);
   }
 
   private void enlargeDisks() {

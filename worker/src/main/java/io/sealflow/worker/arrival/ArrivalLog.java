@@ -181,6 +181,11 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   @Override
+  public boolean canSpillFeedback() {
+    return isCycleFull() && hasReserve();
+  }
+
+  @Override
   public boolean loadSpilledOutput() {
     if (!memory.canLoadOutput(getCreditRowCount())) {
       return false;

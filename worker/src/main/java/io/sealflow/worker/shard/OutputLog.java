@@ -23,6 +23,14 @@ public interface OutputLog {
   /** Returns whether the replica may start on a further chunk, cut or step. */
   boolean hasCredit();
 
+  /**
+   * Returns whether the replica may read the feeds on this log's cycle without credit, because only
+   * that lets the full log be truncated. The output then spills.
+   */
+  default boolean canSpillFeedback() {
+    return false;
+  }
+
   /** Returns whether the replica may continue a cut or step that it has started. */
   boolean hasReserve();
 
