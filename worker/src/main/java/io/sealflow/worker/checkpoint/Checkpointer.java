@@ -364,7 +364,9 @@ public final class Checkpointer {
    */
   public void expediteCheckpoint(List<String> settledComponents) {
     installCandidate();
-    if (pendingNames.isEmpty() && !hasReportedFullDisk && !isCheckpointCurrent(settledComponents)) {
+    // The schedule starts no checkpoint during a switch, so a failed one is repeated here.
+    boolean mayStart = !hasReportedFullDisk || getRequestDelayNanos() == 0;
+    if (pendingNames.isEmpty() && mayStart && !isCheckpointCurrent(settledComponents)) {
       isDue = true;
       dueComponents = settledComponents;
     }
