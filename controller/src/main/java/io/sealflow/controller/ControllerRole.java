@@ -1,5 +1,6 @@
 package io.sealflow.controller;
 
+import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.activity.ActivityService;
 import io.sealflow.controller.activity.DeadLetterService;
 import io.sealflow.controller.agent.NodeAgent;
@@ -214,7 +215,8 @@ public final class ControllerRole implements AutoCloseable {
     VersionActivator activator = new VersionActivator(leader, placer, progress);
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
-    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, archive);
+    TruncationDemand demand = new TruncationDemand(leader);
+    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, demand, archive);
     new BarrierCoordinator(
         leader, progress, membership.getLogCloser(), activator, shardReports, hold);
     new ReshardingCoordinator(leader, membership.getLogCloser(), placer, shardReports, hold);
@@ -223,7 +225,7 @@ public final class ControllerRole implements AutoCloseable {
             () -> RuleUpgrader.startUpgrade(leader, replacements, upgradePlanner, membership));
     new VersionRetirer(leader, shardReports);
     legacyEnds = new LegacyRecordEnds(leader.getMetadata(), feeds);
-    new Truncator(leader, shardReports, progress, legacyEnds, hold);
+    new Truncator(leader, shardReports, progress, legacyEnds, demand, hold);
     new SubscriptionService(leader);
     new RevocationService(leader);
     new StorageAlarmService(leader);
@@ -236,6 +238,7 @@ public final class ControllerRole implements AutoCloseable {
       if (registry.acceptReport(report)) {
         progress.handleReport(report);
         shardReports.handleReport(report);
+        demand.handleReport(report);
       }
     };
   }

@@ -221,6 +221,7 @@ public final class NodeAssembly {
     if (journal != null) {
       context.metrics().addCollector(journal::collectMetrics);
       new FullJournalReporter(context, journal, agent.getControllerClient());
+      agent.setJournalCheck(journal::isShortOfSpace);
       pipeline =
           new ActivePipeline(
               context, getMetadata(), configuration.compiler(), configuration.backgroundExecutor());
@@ -283,6 +284,7 @@ public final class NodeAssembly {
             settings,
             configuration.backgroundExecutor());
     agent.setWorkerStatusSource(role);
+    agent.setFullServerCheck(feeds::hasFullServer);
     return role;
   }
 

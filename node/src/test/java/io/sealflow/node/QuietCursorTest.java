@@ -1,5 +1,6 @@
 package io.sealflow.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -152,6 +153,20 @@ class QuietCursorTest {
       assertThat(requireNonNull(findMissedRecords(each)).emittedBefore())
           .isBetween(deletedRecordTime, retainedRecordTime);
     }
+  }
+
+  /** Each node is fast in one run, so one run has a fast leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void fastClockDoesNotPostdateDeletedRecords(int nodeId) {
+    simulation.getNode(nodeId).setClockSkew(Duration.ofDays(365));
+    deployPipeline(Output.COMPUTED);
+    sealSecond(0, 1L);
+
+    simulation.runFor(EXPIRY_DELAY);
+
+    assertThat(requireNonNull(findMissedRecords(ConsumerOptions.of("results"))).emittedBefore())
+        .isBefore(getTime());
   }
 
   @Test

@@ -52,6 +52,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeAgent {
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(50);
   private static final Duration SHARD_PERIOD = Duration.ofSeconds(1);
+
+  /** While a journal is short of space, each delay of a checkpoint's report costs throughput. */
+  private static final Duration URGENT_SHARD_PERIOD = Duration.ofMillis(200);
+
   private static final Duration SEND_INTERVAL = Duration.ofMillis(40);
   private static final int MAX_HOP_COUNT = 8;
   private static final int MAX_QUEUED_REPORT_COUNT = 4096;
@@ -81,6 +85,8 @@ public final class NodeAgent {
   private Supplier<Map<LogId, Double>> eventRates = Map::of;
   private BooleanSupplier isRepairing = () -> !isReady();
   private BooleanSupplier lacksRequiredCopy = () -> false;
+  private BooleanSupplier isJournalShort = () -> false;
+  private BooleanSupplier hasFullServer = () -> false;
 
   public NodeAgent(NodeContext context, List<Integer> controllerIds) {
     this(context, controllerIds, List.of(), List.of(), 0);
@@ -212,8 +218,26 @@ public final class NodeAgent {
     new ShardStallDetector(context, getMetadata(), controllers, source);
     context
         .loop()
+        .scheduleRepeating(SHARD_PERIOD, this::sendShardChanges);
+    context
+        .loop()
         .scheduleRepeating(
-            SHARD_PERIOD, () -> sendChanges(List.of(), shardReporter.createReports()));
+            URGENT_SHARD_PERIOD,
+            () -> {
+              if (isJournalShort.getAsBoolean() || hasFullServer.getAsBoolean()) {
+                sendShardChanges();
+              }
+            });
+  }
+
+  /** Sets the check of whether a journal that the worker reads is full. */
+  public void setFullServerCheck(BooleanSupplier check) {
+    hasFullServer = check;
+  }
+
+  /** Sets the source of {@link NodeReport#isJournalShort}. */
+  public void setJournalCheck(BooleanSupplier check) {
+    isJournalShort = check;
   }
 
   /** Sets the check of whether the node may lack data of one of its roles. */
@@ -273,6 +297,10 @@ public final class NodeAgent {
     sendReport(progressReporter.createReports(true), List.of());
   }
 
+  private void sendShardChanges() {
+    sendChanges(List.of(), shardReporter.createReports());
+  }
+
   private void sendChanges(List<LogReport> logs, List<ShardStatus> shards) {
     if (!logs.isEmpty() || !shards.isEmpty()) {
       sendReport(logs, shards);
@@ -291,7 +319,8 @@ public final class NodeAgent {
             isPathNew || unreportedLoad != null
                 ? context.loop().getWallClockMillis()
                 : NodeReport.NO_CLOCK,
-            getMetadata().getVersion());
+            getMetadata().getVersion(),
+            isJournalShort.getAsBoolean());
     isPathNew &= unreportedLoad == null;
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));

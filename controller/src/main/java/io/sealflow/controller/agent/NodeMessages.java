@@ -1,5 +1,6 @@
 package io.sealflow.controller.agent;
 
+import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;
@@ -74,6 +75,7 @@ public final class NodeMessages implements MessageCatalog {
    * @param monotonicMillis the sender's clock, comparable within one incarnation
    * @param wallClockMillis {@link #NO_CLOCK}, except with a load and in the first reports on a path
    * @param metadataVersion that of the sender's copy
+   * @param isJournalShort whether the node's journal has lacked space in the last seconds
    */
   public record NodeReport(
       int nodeId,
@@ -83,7 +85,8 @@ public final class NodeMessages implements MessageCatalog {
       @Nullable NodeLoad load,
       long monotonicMillis,
       long wallClockMillis,
-      @SinceRevision(value = 5, isOptional = true) long metadataVersion) {
+      @SinceRevision(value = 5, isOptional = true) long metadataVersion,
+      @SinceRevision(value = 5, isOptional = true) boolean isJournalShort) {
     public static final long NO_CLOCK = 0;
   }
 

@@ -1,5 +1,6 @@
 package io.sealflow.controller.archive;
 
+import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.leader.TopologyLookup;
@@ -46,6 +47,7 @@ public final class ArchiveService {
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final ShardReports reports;
+  private final TruncationDemand demand;
   private final Archive archive;
   private final ArchiveOwnership ownership;
   private final Duration period;
@@ -58,20 +60,25 @@ public final class ArchiveService {
   private boolean isRunning;
   private long nextStartNanos;
 
+  /** From {@link #nextStartNanos} until this time, only an urgent truncation causes a point. */
+  private long periodEndNanos;
+
   /** When the state of the latest restore point of this term was captured, or one was first due. */
   private long currentNanos;
 
   private ArchiveService(
-      LeaderContext context, ShardReports reports, ArchiveConfiguration configuration) {
+      LeaderContext context, ShardReports reports, TruncationDemand demand, ArchiveConfiguration configuration) {
+    this.demand = demand;
     this.context = context;
     this.reports = reports;
     metadata = context.getMetadata();
-    archive = configuration.openArchive(context.getLoop(), metadata);
+    archive = ArchiveConfiguration.createArchive(configuration.createHedgedStore(context.getLoop()), metadata);
     ownership = new ArchiveOwnership(context, archive);
     period = configuration.period();
     startVersion = metadata.getVersion();
     currentNanos = context.getLoop().getMonotonicNanos();
     nextStartNanos = currentNanos;
+    periodEndNanos = currentNanos;
 
     context.getLoop().scheduleRepeating(TICK, this::onTick);
     context.setCallHandler(CreateRestorePoint.class, (_, call) -> handleBackup(call));
@@ -81,7 +88,7 @@ public final class ArchiveService {
 
   /** Starts the services of the archive for one term, and returns what they retain. */
   public static Supplier<TruncationHold> startServices(
-      LeaderContext context, ShardReports reports, @Nullable ArchiveConfiguration configuration) {
+      LeaderContext context, ShardReports reports, TruncationDemand demand, @Nullable ArchiveConfiguration configuration) {
     RestoreTracker restore = new RestoreTracker(context);
     if (configuration == null) {
       context.setCallHandler(
@@ -92,7 +99,7 @@ public final class ArchiveService {
           (_, call) -> call.reply(new ArchiveStatus(null, null, 0, null, restore.findStatus(""))));
       return () -> TruncationHold.NONE;
     }
-    ArchiveService service = new ArchiveService(context, reports, configuration);
+    ArchiveService service = new ArchiveService(context, reports, demand, configuration);
     context.setCallHandler(
         GetArchiveStatus.class, (_, call) -> call.reply(service.getStatus(restore)));
     return () -> service.archiver == null ? TruncationHold.ALL : service.archiver;
@@ -120,8 +127,10 @@ public final class ArchiveService {
       return;
     }
     if (archiver == null && hasOwnTimeline()) {
-      runAttempt(openArchive(), List.of(), Duration.ZERO);
-    } else if (archiver != null && metadata.getDeployment() != null) {
+      runAttempt(openArchive(), List.of());
+    } else if (archiver != null && metadata.getDeployment() != null && isPointDue(nowNanos)) {
+      nextStartNanos = nowNanos + TICK.toNanos();
+      periodEndNanos = nowNanos + period.toNanos();
       List<IncomingCall<PointSummary>> calls = List.copyOf(waitingCalls);
       waitingCalls.clear();
       runAttempt(
@@ -132,14 +141,13 @@ public final class ArchiveService {
                     currentNanos = nowNanos;
                     calls.forEach(call -> call.reply(summarizePoint(point)));
                   }),
-          calls,
-          getPeriod());
+          calls);
     }
   }
 
   /** Each restore point lets a full journal be truncated. */
-  private Duration getPeriod() {
-    return context.getProblems().hasProblem(Problem.Kind.JOURNAL_FULL) ? TICK : period;
+  private boolean isPointDue(long nowNanos) {
+    return !waitingCalls.isEmpty() || nowNanos >= periodEndNanos || demand.isUrgent();
   }
 
   /** The number of the timeline makes the ids of this term unique. */
@@ -161,9 +169,8 @@ public final class ArchiveService {
   }
 
   private void runAttempt(
-      CompletableFuture<Void> attempt, List<IncomingCall<PointSummary>> calls, Duration delay) {
+      CompletableFuture<Void> attempt, List<IncomingCall<PointSummary>> calls) {
     isRunning = true;
-    nextStartNanos = context.getLoop().getMonotonicNanos() + delay.toNanos();
     Futures.consumeOutcome(
         attempt,
         context.getLoop(),
@@ -178,6 +185,7 @@ public final class ArchiveService {
           nextStartNanos =
               context.getLoop().getMonotonicNanos()
                   + (archiver == null ? RETRY_DELAY : archiver.getRetryDelay()).toNanos();
+          periodEndNanos = nextStartNanos;
           waitingCalls.addAll(calls);
           setFailure(String.valueOf(thrown.getMessage()));
           if (thrown instanceof ArchiveConflictException) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * deletes them, so that a cursor after their last rows stays valid.
  */
 public final class LegacyRecordEnds {
-  /** The rounds after which a log that its replicas report but do not serve is truncated. */
+  /** The periodic rounds after which a log that is reported but not served is truncated. */
   private static final int TIMEOUT_ROUND_COUNT = 60;
 
   private final ClusterMetadata metadata;
@@ -29,6 +29,8 @@ public final class LegacyRecordEnds {
 
   /** Computed once in each round that needs it. */
   private @Nullable Set<LogId> releasedLogs;
+
+  private boolean isPeriodicRound;
 
   /** With null {@code feeds}, no log is read. */
   public LegacyRecordEnds(ClusterMetadata metadata, @Nullable Supplier<Feeds> feeds) {
@@ -41,7 +43,9 @@ public final class LegacyRecordEnds {
     scans.values().forEach(RecordEndScan::cancel);
   }
 
-  void beginRound() {
+  /** Only the first round of each of the truncator's periods counts toward the timeout. */
+  void beginRound(boolean isFirstOfPeriod) {
+    isPeriodicRound = isFirstOfPeriod;
     releasedLogs = null;
     for (LogId log : List.copyOf(scans.keySet())) {
       RecordEndScan scan = Objects.requireNonNull(scans.get(log));
@@ -63,7 +67,7 @@ public final class LegacyRecordEnds {
     long startOffset = metadata.getTruncationOffset(log);
     RecordEndScan scan = scans.get(log);
     if (scan != null && scan.getRecordEnd() == null) {
-      if (isReported && waitedRoundCounts.merge(log, 1, Integer::sum) >= TIMEOUT_ROUND_COUNT) {
+      if (isReported && isPeriodicRound && waitedRoundCounts.merge(log, 1, Integer::sum) >= TIMEOUT_ROUND_COUNT) {
         scan.cancel();
       }
       return startOffset;

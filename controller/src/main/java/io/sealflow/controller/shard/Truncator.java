@@ -38,6 +38,10 @@ import java.util.stream.Collectors;
  */
 public final class Truncator {
   public static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** A full journal passes at most its size in the time that one truncation takes. */
+  private static final Duration URGENT_PERIOD = Duration.ofMillis(200);
+
   // Lets all replicas report to a new leader, so that none is taken for absent.
   private static final Duration REPORT_DELAY = Duration.ofSeconds(2);
 
@@ -54,19 +58,23 @@ public final class Truncator {
   private final SealProgress progress;
   private final SinkRetention retention;
   private final LegacyRecordEnds legacyEnds;
+  private final TruncationDemand demand;
   private final Supplier<TruncationHold> hold;
   private final Map<RecordKey, ShardTruncation> shards = new HashMap<>();
   private final RewriteBudget trimBudget = new RewriteBudget(TRIM_BYTES_PER_PERIOD);
   private long excessOffsetCount;
   private boolean hasDeferredTrims;
   private boolean isCommitting;
+  private boolean isPeriodNew;
 
   public Truncator(
       LeaderContext context,
       ShardReports reports,
       SealProgress progress,
       LegacyRecordEnds legacyEnds,
+      TruncationDemand demand,
       Supplier<TruncationHold> hold) {
+    this.demand = demand;
     this.hold = hold;
     this.legacyEnds = legacyEnds;
     this.context = context;
@@ -77,7 +85,7 @@ public final class Truncator {
     locator = metadata.createLogLocator(null);
     context
         .getLoop()
-        .schedule(REPORT_DELAY, () -> context.getLoop().scheduleRepeating(PERIOD, this::onTick));
+        .schedule(REPORT_DELAY, this::startTimers);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.TRUNCATION)) {
@@ -86,7 +94,21 @@ public final class Truncator {
         });
   }
 
+  private void startTimers() {
+    context.getLoop().scheduleRepeating(PERIOD, this::onTick);
+    context
+        .getLoop()
+        .scheduleRepeating(
+            URGENT_PERIOD,
+            () -> {
+              if (demand.isUrgent()) {
+                runRound();
+              }
+            });
+  }
+
   private void onTick() {
+    isPeriodNew = true;
     excessOffsetCount = Math.max(0, excessOffsetCount - OFFSETS_PER_PERIOD);
     trimBudget.beginPeriod(metadata.getNodes().size());
     if (hasDeferredTrims) {
@@ -99,7 +121,7 @@ public final class Truncator {
     if (hold.get().isPaused()) {
       // At a full journal, pauses follow each other so closely that no tick may fall between two.
       hold.get().runAfterPause(this::runRound);
-    } else if (excessOffsetCount == 0) {
+    } else if (excessOffsetCount < OFFSETS_PER_PERIOD) {
       advanceOffsets();
     }
   }
@@ -123,7 +145,8 @@ public final class Truncator {
     Map<LogId, Long> committedEnds = getFinalEnds();
     Map<LogGroup, Long> appliedOffsets = new HashMap<>();
     RecordEnds recordEnds = new RecordEnds();
-    legacyEnds.beginRound();
+    legacyEnds.beginRound(isPeriodNew);
+    isPeriodNew = false;
     metadata
         .getVersions()
         .getOutputEnds()
@@ -279,11 +302,13 @@ public final class Truncator {
 
   /** Returns {@link Truncation#emittedBeforeMillis} for the successor of {@code previous}. */
   private long findEmissionBound(Truncation previous, List<RecordEnd> recordEnds) {
+    long nowMillis =
+        context.getClock().findTimeMillis().orElse(context.getLoop().getWallClockMillis());
     return recordEnds.equals(previous.recordEnds())
         ? previous.emittedBeforeMillis()
         : Math.max(
             previous.emittedBeforeMillis(),
-            context.getLoop().getWallClockMillis() - retention.getMinAgeMillis(previous.group()));
+            nowMillis - retention.getMinAgeMillis(previous.group()));
   }
 
   /** Returns the offset from which the version that is being activated will read {@code log}. */

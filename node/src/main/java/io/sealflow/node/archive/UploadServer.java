@@ -1,5 +1,6 @@
 package io.sealflow.node.archive;
 
+import io.sealflow.protocol.archive.HedgedObjectStore;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveException;
@@ -68,9 +69,10 @@ final class UploadServer {
     this.context = context;
     this.metadata = metadata;
     this.roles = roles;
-    archive = configuration.openArchive(context.loop(), metadata);
-    entryBuffers = new BufferPool(configuration.transferCount());
-    checkpointBuffers = new BufferPool(configuration.transferCount());
+    HedgedObjectStore store = configuration.createHedgedStore(context.loop());
+    archive = ArchiveConfiguration.createArchive(store, metadata);
+    entryBuffers = new BufferPool(configuration.transferCount(), store::isReading);
+    checkpointBuffers = new BufferPool(configuration.transferCount(), store::isReading);
     context.disk().delete(CheckpointUpload.DIRECTORY_NAME);
     context.network().setHandler(Upload.class, this::handleUpload);
     context.loop().scheduleRepeating(TICK, this::forgetAbandonedUploads);

@@ -1,5 +1,6 @@
 package io.sealflow.protocol.archive;
 
+import io.sealflow.protocol.env.EventLoop;
 import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.metadata.ClusterIdentity;
 import io.sealflow.protocol.metadata.ClusterMetadata;
@@ -21,6 +22,16 @@ public record ArchiveConfiguration(
 
   /** Returns an archive whose futures complete on {@code loop}. */
   public Archive openArchive(Executor loop, ClusterMetadata metadata) {
-    return new Archive(store.completeOn(loop), () -> ClusterIdentity.getFeatureLevel(metadata));
+    return createArchive(store.completeOn(loop), metadata);
+  }
+
+  /** Returns the store for the requests that truncation waits for. */
+  public HedgedObjectStore createHedgedStore(EventLoop loop) {
+    return new HedgedObjectStore(store, loop, (long) transferCount * Blob.PART_BYTES);
+  }
+
+  /** Returns an archive on {@code view} that writes at the feature level of {@code metadata}. */
+  public static Archive createArchive(ObjectStore view, ClusterMetadata metadata) {
+    return new Archive(view, () -> ClusterIdentity.getFeatureLevel(metadata));
   }
 }

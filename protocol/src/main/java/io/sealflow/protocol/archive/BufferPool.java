@@ -1,5 +1,6 @@
 package io.sealflow.protocol.archive;
 
+import java.util.function.Predicate;
 import io.sealflow.columnar.bytes.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,8 +11,11 @@ import java.util.function.Function;
 public final class BufferPool {
   private final Deque<WireWriter> freeBuffers = new ArrayDeque<>();
   private final Deque<CompletableFuture<WireWriter>> waiters = new ArrayDeque<>();
+  private final Predicate<byte[]> isInUse;
 
-  public BufferPool(int bufferCount) {
+  /** A buffer is replaced if {@code isInUse} holds for its array after its action has ended. */
+  public BufferPool(int bufferCount, Predicate<byte[]> isInUse) {
+    this.isInUse = isInUse;
     for (int index = 0; index < bufferCount; index++) {
       freeBuffers.add(new WireWriter());
     }
@@ -32,7 +36,8 @@ public final class BufferPool {
                 .whenComplete((value, failure) -> releaseBuffer(buffer)));
   }
 
-  private void releaseBuffer(WireWriter buffer) {
+  private void releaseBuffer(WireWriter used) {
+    WireWriter buffer = isInUse.test(used.getBuffer()) ? new WireWriter() : used;
     if (waiters.isEmpty()) {
       freeBuffers.add(buffer);
     } else {

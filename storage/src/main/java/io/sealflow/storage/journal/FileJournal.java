@@ -228,6 +228,11 @@ public final class FileJournal implements Journal {
     return space.isFull(log, offset);
   }
 
+  /** Returns whether the journal has been full in the last seconds, or limits leading logs. */
+  public boolean isShortOfSpace() {
+    return space.isContended() || space.isLeadLimited();
+  }
+
   /** Returns whether the free disk space is a lower limit than the budget. */
   public boolean isLimitedByDisk() {
     return space.isLimitedByDisk();

@@ -68,6 +68,10 @@ final class JournalSpace implements CreditPolicy.Growth {
     return creditPolicy.isLimitedByDisk() && !isIndexFull();
   }
 
+  boolean isContended() {
+    return creditPolicy.isContended();
+  }
+
   boolean isIndexFull() {
     return recordCount > maxRecordCount;
   }
