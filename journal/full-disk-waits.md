@@ -27,7 +27,10 @@ These three follow from the code, and were not run. A fix has to let a shard app
 **Fixed for stateless and other `ARRIVAL` cycles.** A stalled shard already spilled the rest of a chunk, and a checkpoint holds spilled output. It now also starts further chunks of the cycle's feeds (`OutputLog.canSpillFeedback`), so the checkpoint passes them and the log is truncated.
 512,000 records of 2,000 then drained in 16 s through journals of 5 MB, with at most 8 MB on each worker. Test: `FullDiskWaitTest.cycleThatMultipliesItsRecordsSpillsToTheWorkers`.
 
-**Cost.** Such a cycle can fill the workers' spill space. **Open.** A generation that exceeds the workers' disks too, and a cycle through an order: no checkpoint can hold the queued entries of a computed log.
+**Fixed for ordered cycles.** No checkpoint can hold the queued entries of a computed log, so that log now exceeds `disk_budget`, as far as the disk and the journal's index allow (`ReserveUse.ORDERED_CYCLE`). The sequencer still admits no further records meanwhile.
+`WorkerBackpressureTest.orderedCycleDrainsABurstThatExceedsTheJournal` showed the need: an unrelated change of timing made it queue 21 MB at a budget of 8 MiB, and stop for good. Test: `.orderedCycleMultipliesItsRecordsBeyondTheBudget`.
+
+**Cost.** A cycle can fill the workers' disks down to their reserve, whatever `disk_budget` says. **Open.** A generation that exceeds the workers' disks too.
 
 ## Related, and fixed
 

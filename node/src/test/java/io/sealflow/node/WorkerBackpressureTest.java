@@ -307,6 +307,23 @@ class WorkerBackpressureTest {
     assertDeliveredSum(4 * 8000);
   }
 
+  @Test
+  void orderedCycleMultipliesItsRecordsBeyondTheBudget() {
+    startCluster(
+        JournalSettings.SMALL.withBudgetBytes(128 << 10),
+        """
+        entering: {type: map, input: queries, select: {depth: 0, key: key, value: value}}
+        merged: {type: union, inputs: [entering, first, second]}
+        numbered: {type: sequence, input: merged}
+        passed: {type: map, input: numbered, select: {depth: depth + 1, key: key, value: value / 2 + sequence_number}}
+        first: {type: filter, input: passed, where: depth < 9}
+        second: {type: filter, input: passed, where: depth < 9}
+        results: {type: filter, input: passed, where: depth = 9 AND key % 100 = 0}
+        """);
+    sendRows(queries, 1000, row -> row, row -> row);
+    assertDeliveredSum(9 * 10 * 256);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stepWhoseOutputExceedsTheJournalEnds(boolean restartsWorkers) {

@@ -156,6 +156,7 @@ final class CreditPolicy {
   boolean hasReserve(Journal.ReserveUse use) {
     long minFreeBytes =
         switch (use) {
+          case ORDERED_CYCLE -> availableBytes - unusedDiskBytes - reserveBytes / 2;
           case RECOVERY_OF_COMMITTED_ENTRIES -> reserveBytes * 5 / 8 + claim.checkpointBytes();
           case RECOVERY_OF_TAIL -> reserveBytes * 3 / 8;
           case MARK -> reserveBytes / 8;

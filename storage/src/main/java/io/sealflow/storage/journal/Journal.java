@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public interface Journal {
   /** A write that may free space, and so may use a part of the disk's reserve. */
   enum ReserveUse {
+    /** Output on an ordered cycle, which must be written before its log can be truncated. */
+    ORDERED_CYCLE,
     /** Two other replicas have these entries, so a recovery needs them only after a failure. */
     RECOVERY_OF_COMMITTED_ENTRIES,
     RECOVERY_OF_TAIL,

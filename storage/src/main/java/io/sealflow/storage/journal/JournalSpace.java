@@ -113,6 +113,7 @@ final class JournalSpace implements CreditPolicy.Growth {
 
   boolean hasReserve(Journal.ReserveUse use) {
     return creditPolicy.hasReserve(use)
+        && (use != Journal.ReserveUse.ORDERED_CYCLE || !isIndexFull())
         && (use == Journal.ReserveUse.MARK || getQueuedBytes() <= 2 * MAX_QUEUED_BYTES);
   }
 

@@ -161,11 +161,12 @@ final class ComputedLog implements OutputLog {
     return true;
   }
 
-  /** Only a cycle itself can free its log, and to do that it must write. */
+  /** Only a cycle itself can free its log, and to do that it must write, also beyond the budget. */
   @Override
   public boolean hasCredit() {
     return journal.hasCredit(log, end.offset())
         || ((isOnOrderedCycle || isRecomputing()) && !journal.isFull(log, end.offset()))
+        || (isOnOrderedCycle && journal.hasReserve(Journal.ReserveUse.ORDERED_CYCLE))
         || canRestoreEntry();
   }
 
