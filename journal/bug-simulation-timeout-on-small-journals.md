@@ -39,3 +39,21 @@ The first version counted the abandoned attempts toward its limit of eight. Thos
 ## Tests
 
 `SmallJournalTest` and `HedgedObjectStoreTest`. The simulations also [compacted their full journals without end](bug-endless-journal-compaction.md).
+
+## Open: seed 8100072
+
+Its producers offer about 33 operations a second each, and the cluster saves fewer, so the second wait for a total begins with a backlog.
+One worker has about 18 shards in 64 KiB of memory. Its evictions and merges have a few KiB each, and the simulation delays each background task by up to 5 ms. One of its replicas took 3 s for each output entry, and held back the truncation of the full journals.
+The stage's sink also frees its share only when both consumers have committed, which they do about every 2.4 s.
+
+| Code, one run each | First wait, s | Second wait, s |
+|---|---|---|
+| 078589da | 52 | Over 60 |
+| With the faster truncation | 50 | Over 60 |
+| That, with a twentieth of the simulated delay, as a diagnosis only | 38 | 29 |
+| The faster truncation, and a store that does not pause for writes or a merge of at most 16 KiB | 33 | 48 |
+| That, and the end of the needless compaction | Not recorded | Over 60 |
+
+The store's change was withdrawn, because it did not fix the seed, and simulations would reach that pause less often. Passing a slow third replica sooner was not built: it would copy checkpoints when the disks can least afford them.
+
+**Reproduction.** `sealflow simulate --event-time --seeds 8100072`, which takes minutes. There is no directed test.
