@@ -62,6 +62,17 @@ and repeated the 30 s wait for a checkpoint in vain when the order could not be 
 Two bursts of 500 MiB on disks of 700 MiB were delivered 67 s after the start of the case, in its one run on a loaded machine. The paths above remain for a checkpoint that already
 holds the other side of a join. Their tests now drop the writer's reply.
 
+## Open: a checkpoint that holds the other side
+
+`BurstWithoutSpillSpaceTest.knownBugCheckpointInOppositeOrderWaitsForDiskSpace` withholds one side from the only standby until it has a checkpoint with the other. It must also withhold the writer's checkpoint, which the standby otherwise copies in time.
+
+| Attempt | Result |
+|---|---|
+| A standby at its limit of unmatched rows accepts a peer's checkpoint that is behind its own | The shard still waited |
+| At a conflict of orders, the standby deletes its checkpoint, copies the writer's and follows the writer's order | The burst was delivered on the full disks. Withdrawn as unsafe |
+
+Truncation counts on a reported checkpoint. Between the deletion and the copy, the writer has the only usable one, so the loss of one disk would lose the shard. A safe form downloads first, and has the controllers withdraw the standby's report before it installs an earlier checkpoint.
+
 ## Failed attempt: matching the log against spilled output
 
 It passed its tests, but made `simulate --replace --seeds 22` miss its barrier. The reason is unknown, so it was discarded. It changed no format, and its work grows with the square of the burst.

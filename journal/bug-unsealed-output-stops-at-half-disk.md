@@ -26,3 +26,5 @@ Case `unsealed-output-stops-at-half-disk`, from an independent model-run test of
 
 **Open.** The leading producer's own events still wait for the others' seals (`ShortDiskTest.knownBugOutputOfALeadingProducerWaitsForASeal`). Reading them fills a finite disk with windows that only later rows of the others can close, which was `leading-producer-fills-disk-with-threshold`.
 So the choice is between a wait that the next seal ends and one that only an operator ends.
+
+A quota of the leader's own rows would end the wait for a small leader only. It was not built: a chunk mixes the rows of several logs, and a restart would forget what the leader has taken, and grant the quota again.

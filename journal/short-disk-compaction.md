@@ -43,3 +43,14 @@ Test: `ShortDiskTest.closeOfAStoredWindowWaitsForSpaceToSortItsKeys`. The [index
 - With state of two thirds of the disk, a backlog stops the shard (`ShortDiskTest.knownBugStateThatFitsTheDiskWaitsBesideABacklog`).
 
 A restart from the checkpoint would free the files of an unfinished chunk. It was not built, because the replica would take the same chunk again.
+
+### Later attempts
+
+With the [faster truncation](bug-simulation-timeout-on-small-journals.md), seed 115 passes, by its changed schedule only. Seed 54 now saves all events, and then waits as 115 did: two replicas begin the closing step with 5 MB of runs for 3 MB of state, on disks of 8 MiB.
+
+| Attempt | Result |
+|---|---|
+| On a short disk, a replica takes no input or step while it has obsolete files or a merge to do | Seed 54 stopped earlier, with 3 MB in the journals. The cause was not isolated |
+| A journal beside workers leaves twice the size of its entries | With state of two thirds of the disk, all events were saved, and the closing step then waited. It also cuts the buffered outage to a third |
+
+Neither was kept. Both remaining cases end in the closing step, which rewrites the window's partitions and cannot be checkpointed in parts.

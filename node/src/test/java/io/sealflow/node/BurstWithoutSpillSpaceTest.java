@@ -1,5 +1,9 @@
 package io.sealflow.node;
 
+import io.sealflow.protocol.wire.Message;
+import io.sealflow.worker.progress.ProgressMessages;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
+import io.sealflow.protocol.feed.FeedMessages.Data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
@@ -94,6 +98,48 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
     simulation.getNetwork().setFilter((_, _, _) -> true);
 
     assertTotal(producers);
+  }
+
+  /**
+   * An expected failure: the only standby has a checkpoint with the side that the writer has read
+   * last. See journal/bug-opposite-join-order.md.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownBugCheckpointInOppositeOrderWaitsForDiskSpace(boolean hasOppositeOrder) {
+    List<Producer> producers = startCluster(288 << 20);
+    List<SimulatedNode> workers = getWorkers();
+    workers.forEach(worker -> worker.getDisk().setCapacityBytes(400 << 20));
+    simulation.runFor(Duration.ofSeconds(3));
+    workers.get(1).crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    await(producers.getFirst().send(List.of(1L, 0L)));
+    int standbyId = workers.getLast().getAddress();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(hasOppositeOrder && receiver == standbyId && revealsFirstSide(message)));
+    for (Producer producer : producers) {
+      sendRows(producer);
+      simulation.runFor(Duration.ofSeconds(15));
+    }
+
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    simulation.runFor(Duration.ofSeconds(50));
+
+    assertThat(getAlarms().stream().anyMatch(alarm -> alarm.contains("disk space: a burst")))
+        .isEqualTo(hasOppositeOrder);
+    enlargeDisksAndAssertTotal(producers);
+  }
+
+  /** The first side's burst is the only source entry at offset 1. A peer's checkpoint has it too. */
+  private static boolean revealsFirstSide(Message message) {
+    return message instanceof ManifestReply
+        || message.getClass().getEnclosingClass() == ProgressMessages.class
+        || (message instanceof Data data
+            && data.chunk().batch().length > 0
+            && data.chunk().ranges().stream().anyMatch(range -> range.toOffset() > 1));
   }
 
   @Test

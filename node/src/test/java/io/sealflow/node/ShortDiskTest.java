@@ -5,6 +5,7 @@ import io.sealflow.protocol.seal.SealMap;
 import static io.sealflow.node.SmallDiskCluster.JOURNAL;
 import static io.sealflow.node.SmallDiskCluster.RESERVE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.client.Producer;
@@ -175,6 +176,18 @@ class ShortDiskTest {
     assertThat(cluster.getStorageAlarms()).isNotEmpty();
     simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(1L << 30));
     verifyTotals();
+  }
+
+  /** An expected failure, with state of a third of the disk; see the same entry. */
+  @Test
+  void knownBugClosingStepWaitsBehindUnmergedRuns() {
+    createBacklog(54, DISK_BYTES_PER_KEY);
+
+    assertThatThrownBy(this::verifyTotals).hasMessageContaining("waits for disk space");
+
+    simulation.getNodes().forEach(node -> node.getDisk().setCapacityBytes(1L << 30));
+    cluster.runFor(STALL);
+    assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
   }
 
   private void createBacklog(long seed, int diskBytesPerKey) {
