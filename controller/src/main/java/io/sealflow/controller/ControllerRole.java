@@ -1,6 +1,5 @@
 package io.sealflow.controller;
 
-import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.activity.ActivityService;
 import io.sealflow.controller.activity.DeadLetterService;
 import io.sealflow.controller.agent.NodeAgent;
@@ -41,6 +40,7 @@ import io.sealflow.controller.shard.ShardPlacer;
 import io.sealflow.controller.shard.ShardReports;
 import io.sealflow.controller.shard.StorageAlarmService;
 import io.sealflow.controller.shard.SubscriptionService;
+import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.controller.shard.Truncator;
 import io.sealflow.controller.store.MetadataStateMachine;
@@ -216,7 +216,8 @@ public final class ControllerRole implements AutoCloseable {
     ReplacementService replacements =
         new ReplacementService(leader, deployer, shardReports, activator);
     TruncationDemand demand = new TruncationDemand(leader);
-    Supplier<TruncationHold> hold = ArchiveService.startServices(leader, shardReports, demand, archive);
+    Supplier<TruncationHold> hold =
+        ArchiveService.startServices(leader, shardReports, demand, archive);
     new BarrierCoordinator(
         leader, progress, membership.getLogCloser(), activator, shardReports, hold);
     new ReshardingCoordinator(leader, membership.getLogCloser(), placer, shardReports, hold);

@@ -1,9 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.wire.Message;
-import io.sealflow.worker.progress.ProgressMessages;
-import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
-import io.sealflow.protocol.feed.FeedMessages.Data;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.client.Producer;
@@ -11,13 +7,17 @@ import io.sealflow.client.ProducerOptions;
 import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.feed.FeedMessages.Data;
 import io.sealflow.protocol.topology.Bundle;
+import io.sealflow.protocol.wire.Message;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import io.sealflow.worker.WorkerSettings;
 import io.sealflow.worker.arrival.ArrivalMessages.Confirmation;
 import io.sealflow.worker.arrival.ArrivalMessages.OrderReply;
+import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestReply;
+import io.sealflow.worker.progress.ProgressMessages;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -133,7 +133,9 @@ class BurstWithoutSpillSpaceTest extends PoisonFixture {
     enlargeDisksAndAssertTotal(producers);
   }
 
-  /** The first side's burst is the only source entry at offset 1. A peer's checkpoint has it too. */
+  /**
+   * The first side's burst is the only source entry at offset 1. A peer's checkpoint has it too.
+   */
   private static boolean revealsFirstSide(Message message) {
     return message instanceof ManifestReply
         || message.getClass().getEnclosingClass() == ProgressMessages.class

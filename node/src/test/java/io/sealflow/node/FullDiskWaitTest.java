@@ -1,6 +1,5 @@
 package io.sealflow.node;
 
-import org.junit.jupiter.api.Test;
 import static io.sealflow.node.SmallDiskCluster.JOURNAL;
 import static io.sealflow.node.SmallDiskCluster.RESERVE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,7 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.seal.KeyRange;
-import io.sealflow.protocol.seal.SealMap;
 import static io.sealflow.node.SmallDiskCluster.JOURNAL;
 import static io.sealflow.node.SmallDiskCluster.RESERVE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.node.SmallDiskCluster.Layout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
+import io.sealflow.protocol.seal.KeyRange;
+import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;

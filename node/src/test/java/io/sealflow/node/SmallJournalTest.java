@@ -1,12 +1,12 @@
 package io.sealflow.node;
 
-import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.batch.Batch;
-import io.sealflow.api.FieldType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.api.FieldType;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.protocol.batch.Batch;
+import io.sealflow.protocol.batch.Column;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.sealflow.system;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.Future;
-import java.time.Duration;
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,13 +8,16 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.system.GatewayClient.Reply;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -194,7 +194,8 @@ final class ShardReplica
     boolean hasCredit = true;
     boolean isCycleFull = false;
     for (OutputLog output : outputs) {
-      hasCredit &= isAtBoundary ? output.hasCredit() || output.canSpillFeedback() : hasReserve(output);
+      hasCredit &=
+          isAtBoundary ? output.hasCredit() || output.canSpillFeedback() : hasReserve(output);
       isCycleFull |= output.isCycleFull();
     }
     driver.setFeedbackOnly(isCycleFull);

@@ -216,9 +216,7 @@ public final class NodeAgent {
     shardReporter = new ShardReporter(context.loop(), source);
     activityReporter.setWorker(source);
     new ShardStallDetector(context, getMetadata(), controllers, source);
-    context
-        .loop()
-        .scheduleRepeating(SHARD_PERIOD, this::sendShardChanges);
+    context.loop().scheduleRepeating(SHARD_PERIOD, this::sendShardChanges);
     context
         .loop()
         .scheduleRepeating(

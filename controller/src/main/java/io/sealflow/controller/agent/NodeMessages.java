@@ -1,6 +1,5 @@
 package io.sealflow.controller.agent;
 
-import io.sealflow.protocol.wire.SinceRevision;
 import io.sealflow.protocol.call.ControlRequest;
 import io.sealflow.protocol.control.NodeLoad;
 import io.sealflow.protocol.control.ShardStatus;

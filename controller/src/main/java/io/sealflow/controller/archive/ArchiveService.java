@@ -1,10 +1,10 @@
 package io.sealflow.controller.archive;
 
-import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.leader.LeaderContext;
 import io.sealflow.controller.leader.LeaderContext.IncomingCall;
 import io.sealflow.controller.leader.TopologyLookup;
 import io.sealflow.controller.shard.ShardReports;
+import io.sealflow.controller.shard.TruncationDemand;
 import io.sealflow.controller.shard.TruncationHold;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
@@ -67,12 +67,17 @@ public final class ArchiveService {
   private long currentNanos;
 
   private ArchiveService(
-      LeaderContext context, ShardReports reports, TruncationDemand demand, ArchiveConfiguration configuration) {
+      LeaderContext context,
+      ShardReports reports,
+      TruncationDemand demand,
+      ArchiveConfiguration configuration) {
     this.demand = demand;
     this.context = context;
     this.reports = reports;
     metadata = context.getMetadata();
-    archive = ArchiveConfiguration.createArchive(configuration.createHedgedStore(context.getLoop()), metadata);
+    archive =
+        ArchiveConfiguration.createArchive(
+            configuration.createHedgedStore(context.getLoop()), metadata);
     ownership = new ArchiveOwnership(context, archive);
     period = configuration.period();
     startVersion = metadata.getVersion();
@@ -88,7 +93,10 @@ public final class ArchiveService {
 
   /** Starts the services of the archive for one term, and returns what they retain. */
   public static Supplier<TruncationHold> startServices(
-      LeaderContext context, ShardReports reports, TruncationDemand demand, @Nullable ArchiveConfiguration configuration) {
+      LeaderContext context,
+      ShardReports reports,
+      TruncationDemand demand,
+      @Nullable ArchiveConfiguration configuration) {
     RestoreTracker restore = new RestoreTracker(context);
     if (configuration == null) {
       context.setCallHandler(
@@ -168,8 +176,7 @@ public final class ArchiveService {
                     new Archiver(context, archive, ownership, reports, points, this::setFailure));
   }
 
-  private void runAttempt(
-      CompletableFuture<Void> attempt, List<IncomingCall<PointSummary>> calls) {
+  private void runAttempt(CompletableFuture<Void> attempt, List<IncomingCall<PointSummary>> calls) {
     isRunning = true;
     Futures.consumeOutcome(
         attempt,

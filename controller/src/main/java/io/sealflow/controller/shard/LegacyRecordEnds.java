@@ -67,7 +67,9 @@ public final class LegacyRecordEnds {
     long startOffset = metadata.getTruncationOffset(log);
     RecordEndScan scan = scans.get(log);
     if (scan != null && scan.getRecordEnd() == null) {
-      if (isReported && isPeriodicRound && waitedRoundCounts.merge(log, 1, Integer::sum) >= TIMEOUT_ROUND_COUNT) {
+      if (isReported
+          && isPeriodicRound
+          && waitedRoundCounts.merge(log, 1, Integer::sum) >= TIMEOUT_ROUND_COUNT) {
         scan.cancel();
       }
       return startOffset;

@@ -83,9 +83,7 @@ public final class Truncator {
     metadata = context.getMetadata();
     retention = new SinkRetention(metadata, context.getLoop());
     locator = metadata.createLogLocator(null);
-    context
-        .getLoop()
-        .schedule(REPORT_DELAY, this::startTimers);
+    context.getLoop().schedule(REPORT_DELAY, this::startTimers);
     context.addMetadataListener(
         change -> {
           if (change.affects(RecordKey.Kind.TRUNCATION)) {

@@ -70,7 +70,9 @@ final class EventPermits {
     for (Backpressure backpressure = producer.findBackpressure();
         backpressure != null;
         backpressure = producer.findBackpressure()) {
-      if (!holder.tryKeepWaiting(backpressure) || !holder.request.isClientConnected() || System.nanoTime() - deadlineNanos > 0) {
+      if (!holder.tryKeepWaiting(backpressure)
+          || !holder.request.isClientConnected()
+          || System.nanoTime() - deadlineNanos > 0) {
         throw HttpFailure.fromException(createFailure(backpressure));
       }
       try {

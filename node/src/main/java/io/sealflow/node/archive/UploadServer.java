@@ -1,6 +1,5 @@
 package io.sealflow.node.archive;
 
-import io.sealflow.protocol.archive.HedgedObjectStore;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
 import io.sealflow.protocol.archive.ArchiveException;
@@ -15,6 +14,7 @@ import io.sealflow.protocol.archive.ArchiveMessages.UploadStatus;
 import io.sealflow.protocol.archive.ArchiveOwner;
 import io.sealflow.protocol.archive.BufferPool;
 import io.sealflow.protocol.archive.Futures;
+import io.sealflow.protocol.archive.HedgedObjectStore;
 import io.sealflow.protocol.archive.UploadContext;
 import io.sealflow.protocol.archive.UploadId;
 import io.sealflow.protocol.env.NodeContext;

@@ -1,11 +1,11 @@
 package io.sealflow.protocol.archive;
 
-import java.util.function.Predicate;
 import io.sealflow.columnar.bytes.WireWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Bounds the objects that are in the heap at once. It belongs to one event loop. */
 public final class BufferPool {

@@ -105,6 +105,7 @@ public final class HedgedObjectStore implements ObjectStore {
   }
 
   /** Returns whether an attempt of a repeated write may still read {@code array}. */
+  @SuppressWarnings("ReferenceEquality")
   public boolean isReading(byte[] array) {
     return repeatedRequests.stream().anyMatch(request -> request.contents == array);
   }
@@ -122,12 +123,12 @@ public final class HedgedObjectStore implements ObjectStore {
   /** The slower attempt may take effect late, so a key must never get other contents. */
   @Override
   public CompletableFuture<Void> put(String key, ByteBuffer contents) {
-    return runRequest(() -> store.put(key, contents), contents.array());
+    return runRequest(() -> store.put(key, contents), getArray(contents));
   }
 
   @Override
   public CompletableFuture<Boolean> create(String key, ByteBuffer contents) {
-    return runRequest(() -> store.create(key, contents), contents.array());
+    return runRequest(() -> store.create(key, contents), getArray(contents));
   }
 
   @Override
@@ -154,6 +155,12 @@ public final class HedgedObjectStore implements ObjectStore {
   @Override
   public void close() {
     store.close();
+  }
+
+  /** Only the array's identity and length are used. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  private static byte[] getArray(ByteBuffer contents) {
+    return contents.array();
   }
 
   private <T> CompletableFuture<T> runRequest(

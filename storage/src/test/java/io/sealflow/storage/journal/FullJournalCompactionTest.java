@@ -1,8 +1,8 @@
 package io.sealflow.storage.journal;
 
-import io.sealflow.protocol.env.NodeRole;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.protocol.env.NodeRole;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
