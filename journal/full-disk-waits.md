@@ -24,7 +24,7 @@ These three follow from the code, and were not run. A fix has to let a shard app
 
 [Feedback goes first](bug-cycle-at-full-journal.md), but a log is read in its order, so the cycle holds a whole generation of records. Admitting less input only helps until one record's descendants exceed the reserve.
 
-**Fixed for stateless and other `ARRIVAL` cycles.** A stalled shard already spilled the rest of a chunk, and a checkpoint holds spilled output. It now also starts further chunks of the cycle's feeds (`OutputLog.canSpillFeedback`), so the checkpoint passes them and the log is truncated.
+**Fixed for stateless and other `ARRIVAL` cycles.** A stalled shard already spilled the rest of a chunk, and a checkpoint holds spilled output. It now also starts further chunks of the cycle's feeds (`OutputLog.allowsNextInput`), so the checkpoint passes them and the log is truncated.
 512,000 records of 2,000 then drained in 16 s through journals of 5 MB, with at most 8 MB on each worker. Test: `FullDiskWaitTest.cycleThatMultipliesItsRecordsSpillsToTheWorkers`.
 
 **Fixed for ordered cycles.** No checkpoint can hold the queued entries of a computed log, so that log now exceeds `disk_budget`, as far as the disk and the journal's index allow (`ReserveUse.ORDERED_CYCLE`). The sequencer still admits no further records meanwhile.

@@ -194,8 +194,7 @@ final class ShardReplica
     boolean hasCredit = true;
     boolean isCycleFull = false;
     for (OutputLog output : outputs) {
-      hasCredit &=
-          isAtBoundary ? output.hasCredit() || output.canSpillFeedback() : hasReserve(output);
+      hasCredit &= isAtBoundary ? output.allowsNextInput() : hasReserve(output);
       isCycleFull |= output.isCycleFull();
     }
     driver.setFeedbackOnly(isCycleFull);

@@ -181,8 +181,8 @@ final class ArrivalLog implements OutputLog, WriterElection.Listener {
   }
 
   @Override
-  public boolean canSpillFeedback() {
-    return isCycleFull() && hasReserve();
+  public boolean allowsNextInput() {
+    return isCycleFull() ? hasReserve() : hasCredit();
   }
 
   @Override

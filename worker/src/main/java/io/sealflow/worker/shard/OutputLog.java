@@ -24,11 +24,11 @@ public interface OutputLog {
   boolean hasCredit();
 
   /**
-   * Returns whether the replica may read the feeds on this log's cycle without credit, because only
-   * that lets the full log be truncated. The output then spills.
+   * As {@link #hasCredit}, but a log on a full cycle may let the output of the cycle's feeds spill,
+   * because only reading them lets it be truncated.
    */
-  default boolean canSpillFeedback() {
-    return false;
+  default boolean allowsNextInput() {
+    return hasCredit();
   }
 
   /** Returns whether the replica may continue a cut or step that it has started. */
