@@ -10,4 +10,4 @@
 
 **Cost.** On a short disk each such step scans the window, and every fourth writes a part of the index in vain.
 
-**Test.** `ShortDiskTest.sealsOfStoredKeysNeedNoSpaceForAnIndex`.
+**Test.** `SealIndexSpaceTest`.

@@ -12,8 +12,6 @@ import io.sealflow.client.SealflowClient;
 import io.sealflow.node.SmallDiskCluster.Layout;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
-import io.sealflow.protocol.seal.KeyRange;
-import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.simulator.SimulatedClient;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
@@ -433,39 +431,6 @@ class ShortDiskTest {
     cluster.getSeparateWorkers().forEach(worker -> worker.getDisk().setCapacityBytes(1L << 30));
     cluster.runFor(STALL);
     assertThat(cluster.sumCounts("totals")).isEqualTo(savedCount);
-  }
-
-  @Test
-  void sealsOfStoredKeysNeedNoSpaceForAnIndex() {
-    startSimulation(1);
-    cluster =
-        new SmallDiskCluster(simulation, Layout.SEPARATE_DISKS, 1L << 30, RESERVE_BYTES, JOURNAL);
-    cluster.deployPipeline(
-        SOURCE.formatted("key", 1)
-            + """
-            components:
-              totals: {type: aggregate, input: events, by: [key], compute: {n: count(*)}}
-            sinks: [totals]
-            """,
-        1);
-    openSenders(1, simulation.addClient());
-    Producer producer = senders.getFirst().producer;
-    cluster.waitFor(producer.sendBatch(createBatch(0, 1)));
-    for (int index = 0; index < 1000; index++) {
-      cluster.waitFor(producer.sendBatch(createBatch(0, 1L << 40)));
-    }
-    cluster.waitFor(producer.seal(List.of(KeyRange.of(-9000, -9000)), SealMap.CLOSED));
-    cluster.runFor(STALL);
-    for (SimulatedNode worker : cluster.getSeparateWorkers()) {
-      worker.getDisk().setCapacityBytes(worker.getDisk().getUsedBytes() + 3 * RESERVE_BYTES);
-    }
-
-    for (long key = -8000; key <= 0; key += 1000) {
-      cluster.waitFor(producer.seal(List.of(KeyRange.of(key - 999, key)), SealMap.CLOSED));
-      cluster.runFor(Duration.ofSeconds(2));
-    }
-
-    assertThat(cluster.sumCounts("totals")).isEqualTo(BATCH_ROW_COUNT);
   }
 
   /** All producers send as fast as they can, but some get their batches through much faster. */
