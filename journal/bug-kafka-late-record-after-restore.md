@@ -39,7 +39,7 @@ Another independent model-run test had 300 records that were 100 s out of order,
 | Treat everything up to the partition's end as lost, whenever an operator has set the offset | It stores nothing. But it would also read a whole topic twice at a first start, and one ancient record would hold all its windows |
 | **Seal only behind the earliest remaining time of the lost offsets** | Chosen |
 
-The operator's reset overwrites the end of the lost offsets. So the start that detects the loss stores it first, in the consumer group `GROUP:replay` (`ReplayEnds`).
+The operator's reset overwrites the end of the lost offsets. So the start that detects the loss stores it first, in the consumer group `GROUP:replay` (`OffsetStore`).
 The next start reads the event times up to there (`ReplayScanner`), and its labels carry the end through restarts. Together with the dead letters, each lost record gets its first outcome.
 
 **Wrong guess: a margin for uncommitted slices can simply extend the lost offsets.** Late records that arrived during the outage then held the seal back, and would have entered windows that the lost history had delivered. A slice now ends at the committed offset and seals there, and the margin limits only later seals.
@@ -49,3 +49,17 @@ The next start reads the event times up to there (`ReplayScanner`), and its labe
 **What remains.** No end is stored if the operator sets the offsets without the start that names them, or if an ACL denies the second group, which gives a warning. Nor is there such a start if only records after the last commit were lost. The lost seal itself is not stored, so a record from after the last commit can still enter a window that was delivered.
 
 **Tests.** `KafkaImportRestoreTest`, on a real restore, `ReplayTimesTest` and `RepeatedOffsetsTest`.
+
+## An invalid record was saved in the replay
+
+An independent model-run test of that fix restored to a point before a replacement had widened a bound. The replay saved a dead letter beside the copy that the operator had sent again, and a total of 559 became 1,059.
+
+**Cause.** Only late dead letters were omitted. The others were validated again, by the latest definition.
+
+**Fix.** Below the stored end of the lost offsets, the import omits its invalid dead letters too.
+
+**Rejected: omitting them after every reset.** An operator who has corrected a wrong `path` can reset the offsets to import a topic of dead letters. That must keep working, and a later restore must not drop what it has saved. So such a start stores the end of those dead letters in `GROUP:revalidated`, and none below it is trusted.
+
+**What remains.** A replay uses one definition for all records. A saved record can be refused or read differently if the lost deployments are repeated only afterwards, or have changed a `path` or a unit. Invalid dead letters of 0.4.0 name neither a group nor a source, and are validated again.
+
+**Tests.** The two tests of `KafkaRepeatedOffsetsTest` whose names start with `invalidRecord`.

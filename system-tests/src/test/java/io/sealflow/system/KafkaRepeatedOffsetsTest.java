@@ -31,8 +31,10 @@ class KafkaRepeatedOffsetsTest {
         restored: {fields: {id: int64, time: timestamp}, seal: [time]}
         legacy: {fields: {id: int64, time: timestamp}, seal: [time]}
         shared: {fields: {id: int64, time: timestamp}, seal: [time]}
+        widened: {fields: {id: int64, time: timestamp}, seal: [time]}
+        revalidated: {fields: {id: int64, time: timestamp}, seal: [time]}
         blocked: {fields: {id: int64, time: timestamp}, seal: [time]}
-      sinks: [upgraded, lost, restored, legacy, shared, blocked]
+      sinks: [upgraded, lost, restored, legacy, shared, widened, revalidated, blocked]
       """;
 
   @TempDir static Path directory;
@@ -163,6 +165,49 @@ class KafkaRepeatedOffsetsTest {
         .containsExactlyInAnyOrder(0L, 2L);
   }
 
+  /** The dead letter stands for a record that only an earlier definition has refused. */
+  @Test
+  void invalidRecordStaysADeadLetterAfterARestore() throws Exception {
+    createTopics("widened");
+    sendDeadLetter("widened", 1, "INVALID_EVENT", "too large", getGroup("widened", "widened"));
+    setStoredEnd("widened", ":replay", 3);
+
+    importRecords("widened", "widened", 3, "--max-lateness=5s");
+
+    assertThat(pipeline.readDrained("widened"))
+        .map(List::getFirst)
+        .containsExactlyInAnyOrder(0L, 2L);
+    assertThat(broker.readCommitted("widened.dead-letter")).hasSize(1);
+  }
+
+  /** The offset 1 was validated again before a restore, and the offset 2 is so after it. */
+  @Test
+  void invalidRecordIsSavedAfterAResetThatNoRestoreHasCaused() throws Exception {
+    createTopics("revalidated");
+    String group = getGroup("revalidated", "revalidated");
+    sendDeadLetter("revalidated", 1, "INVALID_EVENT", "too large", group);
+    sendDeadLetter("revalidated", 2, "INVALID_EVENT", "too large", group);
+    setStoredEnd("revalidated", ":revalidated", 2);
+    setStoredEnd("revalidated", ":replay", 2);
+
+    importRecords("revalidated", "revalidated", 3, "--max-lateness=5s");
+
+    assertThat(pipeline.readDrained("revalidated")).hasSize(3);
+    var ends = broker.admin.listConsumerGroupOffsets(group + ":revalidated");
+    assertThat(ends.partitionsToOffsetAndMetadata().get().values())
+        .map(OffsetAndMetadata::offset)
+        .containsExactly(3L);
+  }
+
+  private static void setStoredEnd(String topic, String groupSuffix, long offset) throws Exception {
+    var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    broker
+        .admin
+        .alterConsumerGroupOffsets(getGroup(topic, topic) + groupSuffix, offsets)
+        .all()
+        .get();
+  }
+
   /** Sends three events to {@code topic}, and sets the offset of its import as after a restore. */
   private static void createTopics(String topic) throws Exception {
     broker.createTopic(topic, 1);
@@ -173,12 +218,17 @@ class KafkaRepeatedOffsetsTest {
 
   /** {@code group} is null for a dead letter of release 0.4.0. */
   private static void sendLateDeadLetter(String topic, int offset, String source, String group) {
-    var record = new ProducerRecord<String, String>(topic + ".dead-letter", formatEvent(offset, 0));
     String reason = "partition (time=2026-01-01T00:00:00Z) of source '" + source + "' is sealed";
+    sendDeadLetter(topic, offset, "WINDOW_SEALED", reason, group);
+  }
+
+  private static void sendDeadLetter(
+      String topic, int offset, String code, String reason, String group) {
+    var record = new ProducerRecord<String, String>(topic + ".dead-letter", formatEvent(offset, 0));
     record
         .headers()
         .add("sealflow-origin", (topic + "-0@" + offset).getBytes(UTF_8))
-        .add("sealflow-code", "WINDOW_SEALED".getBytes(UTF_8))
+        .add("sealflow-code", code.getBytes(UTF_8))
         .add("sealflow-reason", reason.getBytes(UTF_8));
     if (group != null) {
       record.headers().add("sealflow-group", group.getBytes(UTF_8));

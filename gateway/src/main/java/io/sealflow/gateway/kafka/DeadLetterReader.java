@@ -28,10 +28,10 @@ record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
 
   /**
    * Returns, by partition and offset, the hashes of the values that this import into {@code source}
-   * has found late at or after {@code starts}.
+   * has refused at or after {@code starts}: the late ones, and those that {@code invalid} keeps.
    */
-  Map<TopicPartition, Map<Long, Integer>> readLateValueHashes(
-      Map<TopicPartition, OffsetAndMetadata> starts, String source) {
+  Map<TopicPartition, Map<Long, Integer>> readValueHashes(
+      Map<TopicPartition, OffsetAndMetadata> starts, String source, InvalidDeadLetters invalid) {
     Map<String, TopicPartition> partitionsByName = new HashMap<>();
     starts.keySet().forEach(partition -> partitionsByName.put(partition.toString(), partition));
     Map<TopicPartition, Map<Long, Integer>> hashes = new HashMap<>();
@@ -41,20 +41,23 @@ record DeadLetterReader(KafkaClients kafka, String topic, String groupId) {
           String[] origin = getHeader(record, PartitionImport.ORIGIN_HEADER).split("@", -1);
           TopicPartition partition = origin.length == 2 ? partitionsByName.get(origin[0]) : null;
           OffsetAndMetadata start = partition == null ? null : starts.get(partition);
-          if (partition == null
-              || start == null
-              || !getHeader(record, PartitionImport.CODE_HEADER)
-                  .equals(ProducerException.Code.WINDOW_SEALED.name())) {
+          if (partition == null || start == null) {
             return;
           }
+          String code = getHeader(record, PartitionImport.CODE_HEADER);
+          boolean isLate = code.equals(ProducerException.Code.WINDOW_SEALED.name());
           String group = getHeader(record, PartitionImport.GROUP_HEADER);
           // Release 0.4.0 named no group, but its reason names the source.
           boolean isLegacy =
-              group.isEmpty()
+              isLate
+                  && group.isEmpty()
                   && getHeader(record, PartitionImport.REASON_HEADER)
                       .contains(") of source '" + source + "' is sealed");
           if ((isLegacy || group.equals(groupId))
               && Long.parseLong(origin[1]) >= start.offset()
+              && (isLate
+                  || (code.equals(ProducerException.Code.INVALID_EVENT.name())
+                      && invalid.addDeadLetter(partition, Long.parseLong(origin[1]))))
               && (!isLegacy
                   || isOnlyImportByTopic.computeIfAbsent(
                       partition.topic(),

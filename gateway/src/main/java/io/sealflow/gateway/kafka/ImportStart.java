@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -26,12 +27,13 @@ final class ImportStart {
   private final Consumer<byte[], byte[]> reader;
   private final Map<TopicPartition, OffsetAndMetadata> committedOffsets;
   private final DeadLetterReader deadLetters;
-  private final ReplayEnds replayEnds;
+  private final OffsetStore replayEnds;
+  private final OffsetStore revalidatedEnds;
   private final String source;
   private final ValueFormat format;
   private final ExternalInput currentInput;
   private @Nullable Set<String> deadLetterOrigins;
-  private @Nullable Map<TopicPartition, Map<Long, Integer>> lateValueHashes;
+  private @Nullable Map<TopicPartition, Map<Long, Integer>> deadLetterHashes;
   private @Nullable Map<TopicPartition, Long> storedReplayEnds;
 
   ImportStart(
@@ -43,7 +45,8 @@ final class ImportStart {
     String deadLetterTopic = options.deadLetterTopic();
     String groupId = reader.groupMetadata().groupId();
     deadLetters = new DeadLetterReader(kafka, deadLetterTopic, groupId);
-    replayEnds = new ReplayEnds(kafka, groupId);
+    replayEnds = OffsetStore.ofReplayEnds(kafka, groupId);
+    revalidatedEnds = OffsetStore.ofRevalidatedEnds(kafka, groupId);
     this.source = source;
     format = options.format();
     this.reader = reader;
@@ -167,7 +170,7 @@ final class ImportStart {
             committed,
             lastSavedSequence,
             getStoredReplayEnd(partition),
-            () -> getLateValueHashes(partition));
+            () -> getDeadLetterHashes(partition));
   }
 
   /** After the first commit that follows the operator's, the labels hold these ends. */
@@ -181,11 +184,18 @@ final class ImportStart {
     return storedReplayEnds.getOrDefault(partition, 0L);
   }
 
-  private Map<Long, Integer> getLateValueHashes(TopicPartition partition) {
-    if (lateValueHashes == null) {
-      lateValueHashes = deadLetters.readLateValueHashes(committedOffsets, source);
+  private long getReplayEnd(TopicPartition partition) {
+    return RepeatedOffsets.findReplayEnd(
+        Objects.requireNonNull(committedOffsets.get(partition)), getStoredReplayEnd(partition));
+  }
+
+  private Map<Long, Integer> getDeadLetterHashes(TopicPartition partition) {
+    if (deadLetterHashes == null) {
+      var invalid = new InvalidDeadLetters(revalidatedEnds, committedOffsets, this::getReplayEnd);
+      deadLetterHashes = deadLetters.readValueHashes(committedOffsets, source, invalid);
+      invalid.storeRevalidatedEnds();
     }
-    return lateValueHashes.getOrDefault(partition, Map.of());
+    return deadLetterHashes.getOrDefault(partition, Map.of());
   }
 
   /**

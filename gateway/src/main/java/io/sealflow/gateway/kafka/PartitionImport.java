@@ -270,7 +270,7 @@ final class PartitionImport {
     while (sliceEnd < maxSliceEnd && sliceBytes < maxBytes && sliceGapCount < MAX_GAP_COUNT) {
       var record = records.get(sliceEnd++);
       sliceBytes += getHeapBytes(record);
-      if (!repeatedOffsets.isLateDeadLetter(record)) {
+      if (!repeatedOffsets.isDeadLetter(record)) {
         parseRecord(record);
       }
     }

@@ -31,32 +31,32 @@ final class RepeatedOffsets {
   /** An earlier release, which read some values differently, has saved the offsets below this. */
   private final long legacyEndOffset;
 
-  /** By offset, the hash of each value that is a dead letter because it was late. */
-  private final TreeMap<Long, Integer> lateValueHashes;
+  /** By offset, the hash of each value that stays a dead letter. */
+  private final TreeMap<Long, Integer> deadLetterHashes;
 
   /** A history that a restore has lost has committed this offset. */
   private final long replayEndOffset;
 
   private RepeatedOffsets(
-      long legacyEndOffset, long replayEndOffset, Map<Long, Integer> lateValueHashes) {
+      long legacyEndOffset, long replayEndOffset, Map<Long, Integer> deadLetterHashes) {
     this.legacyEndOffset = legacyEndOffset;
     this.replayEndOffset = replayEndOffset;
-    this.lateValueHashes = new TreeMap<>(lateValueHashes);
+    this.deadLetterHashes = new TreeMap<>(deadLetterHashes);
   }
 
   /**
-   * Returns those from {@code committed} on. {@code lateValueHashes} is read only if an operator
+   * Returns those from {@code committed} on. {@code deadLetterHashes} is read only if an operator
    * has set the offset, as after a restore, and until the import has passed those records.
    *
-   * @param storedReplayEnd that of {@link ReplayEnds}, or 0
+   * @param storedReplayEnd that of {@link OffsetStore#ofReplayEnds}, or 0
    */
   static RepeatedOffsets findOffsets(
       OffsetAndMetadata committed,
       long lastSavedSequence,
       long storedReplayEnd,
-      Supplier<Map<Long, Integer>> lateValueHashes) {
+      Supplier<Map<Long, Integer>> deadLetterHashes) {
     if (OffsetLabel.isSetByOperator(committed)) {
-      return new RepeatedOffsets(0, storedReplayEnd, lateValueHashes.get());
+      return new RepeatedOffsets(0, storedReplayEnd, deadLetterHashes.get());
     }
     Matcher prefix = PREFIX.matcher(committed.metadata());
     if (!prefix.lookingAt()) {
@@ -64,8 +64,13 @@ final class RepeatedOffsets {
     }
     return new RepeatedOffsets(
         parseEnd(prefix, "legacyEnd"),
-        Math.max(storedReplayEnd, parseEnd(prefix, "replayEnd")),
-        prefix.group("lateEnd") == null ? Map.of() : lateValueHashes.get());
+        findReplayEnd(committed, storedReplayEnd),
+        prefix.group("lateEnd") == null ? Map.of() : deadLetterHashes.get());
+  }
+
+  static long findReplayEnd(OffsetAndMetadata committed, long storedReplayEnd) {
+    Matcher prefix = PREFIX.matcher(committed.metadata());
+    return Math.max(storedReplayEnd, prefix.lookingAt() ? parseEnd(prefix, "replayEnd") : 0);
   }
 
   private static long parseEnd(Matcher prefix, String groupName) {
@@ -81,9 +86,12 @@ final class RepeatedOffsets {
     return Arrays.hashCode(record.value());
   }
 
-  /** Lateness depends on the slices, so a restored cluster could save such a record. */
-  boolean isLateDeadLetter(ConsumerRecord<byte[], byte[]> record) {
-    Integer hash = lateValueHashes.isEmpty() ? null : lateValueHashes.get(record.offset());
+  /**
+   * Outcomes depend on the slices and the definition, so a restored cluster could save such a
+   * record.
+   */
+  boolean isDeadLetter(ConsumerRecord<byte[], byte[]> record) {
+    Integer hash = deadLetterHashes.isEmpty() ? null : deadLetterHashes.get(record.offset());
     return hash != null && hash == hashValue(record);
   }
 
@@ -111,7 +119,7 @@ final class RepeatedOffsets {
 
   /** Returns {@code labeled} with the ends that lie beyond its offset. */
   OffsetAndMetadata attachTo(OffsetAndMetadata labeled) {
-    long lateEndOffset = lateValueHashes.isEmpty() ? 0 : lateValueHashes.lastKey() + 1;
+    long lateEndOffset = deadLetterHashes.isEmpty() ? 0 : deadLetterHashes.lastKey() + 1;
     return new OffsetAndMetadata(
         labeled.offset(),
         labeled.leaderEpoch(),

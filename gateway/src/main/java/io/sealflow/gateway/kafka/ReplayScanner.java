@@ -68,7 +68,7 @@ final class ReplayScanner {
       TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
     Replay replay = Objects.requireNonNull(replays.get(partition));
     for (var record : records) {
-      if (!replay.offsets.isLateDeadLetter(record)) {
+      if (!replay.offsets.isDeadLetter(record)) {
         replay.parser.parseValue(record.value(), record.offset());
       }
     }

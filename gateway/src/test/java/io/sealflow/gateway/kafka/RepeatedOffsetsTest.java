@@ -30,9 +30,9 @@ class RepeatedOffsetsTest {
     OffsetAndMetadata committed = commitOffset(new OffsetAndMetadata(3), 2, 7);
     RepeatedOffsets restarted = findOffsets(committed, 6);
 
-    assertThat(restarted.isLateDeadLetter(createRecord(7, VALUE))).isTrue();
-    assertThat(restarted.isLateDeadLetter(createRecord(7, new byte[1]))).isFalse();
-    assertThat(restarted.isLateDeadLetter(createRecord(8, VALUE))).isFalse();
+    assertThat(restarted.isDeadLetter(createRecord(7, VALUE))).isTrue();
+    assertThat(restarted.isDeadLetter(createRecord(7, new byte[1]))).isFalse();
+    assertThat(restarted.isDeadLetter(createRecord(8, VALUE))).isFalse();
     assertThat(commitOffset(committed, 6, 8).metadata()).startsWith("v2 ");
   }
 
