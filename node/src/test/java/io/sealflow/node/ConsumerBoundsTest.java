@@ -190,8 +190,10 @@ class ConsumerBoundsTest {
   }
 
   /** The silent writer and controllers might have continued the log on added nodes. */
-  @Test
-  void readsWithoutControllersAndTheWriterButCatchesUpOnlyWithOneOfThem() {
+  @ParameterizedTest
+  @CsvSource({"0, 2", "3, 3"})
+  void readsWithoutControllersAndTheWriterButCatchesUpOnlyWithOneOfThem(
+      int firstReturningId, int lastReturningId) {
     pipeline.produceRecords(producer, 2);
     pipeline.waitFor(client.openConsumer(CONSUMER)).close();
     IntStream.rangeClosed(0, 3).forEach(simulation.getNetwork()::isolate);
@@ -201,7 +203,7 @@ class ConsumerBoundsTest {
     assertThat(pipeline.readIds(consumer, ids -> ids.size() == 2)).containsExactly(0L, 1L);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(consumer.hasCaughtUp()).isFalse();
-    IntStream.rangeClosed(0, 2).forEach(simulation.getNetwork()::reconnect);
+    IntStream.rangeClosed(firstReturningId, lastReturningId).forEach(simulation.getNetwork()::reconnect);
     assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).isEmpty();
   }
 
