@@ -18,7 +18,7 @@ The index of a sliding aggregate's keys, which seals of key ranges need and whic
 | A limit by the pool's estimate | The estimate of an object can be wrong by a factor of ten. The test's object with a sixteenth of its heap reaches the check because the measured heap shrinks the cache |
 
 **Two large keys still ended the workers**, in an independent test of this fix. The run's writer appended a checksum of four bytes to a buffer that one entry had filled, and so doubled it: a fifth copy. It now writes that checksum separately.
-The test's reproduction then stopped with the alarm (one run). It has no test in the suite.
+The test's reproduction then stopped with the alarm (one run). `RunFileWriterTest` counts the writer's allocations.
 
 **Not covered.** Background merges read a large entry without this check, and so does a lookup before it decodes one. Callbacks that fill the heap within milliseconds can still end a worker; see below.
 
