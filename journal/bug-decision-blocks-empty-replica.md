@@ -14,7 +14,7 @@ A skip now stores where the stopped replicas' logs ended. A replica whose journa
 
 **Rejected.** Replaying on trial, and copying a checkpoint at the first differing entry: void entries beyond the replay would count as possible votes, and after a restart the difference would stop the replica as not deterministic.
 
-**What remains, by reading.** A replica that has stored output beyond the record, or has missed a corrected jar and has any computed entry, needs a peer's checkpoint. So does one at feature level 4.
+**What remains.** A replica that has stored output beyond the record (`knownBugReplicaThatHasProcessedTheSkippedRecordWaitsForACheckpoint`), or, by reading, has missed a corrected jar and has any computed entry, needs a peer's checkpoint. So does one at feature level 4.
 
 **Cost.** A new replica of a shard with decisions replays untruncated input, like that of any other shard, until it finds a copy faster.
 

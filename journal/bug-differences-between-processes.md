@@ -31,4 +31,4 @@ All copies of a component's classes share these, so `verify` passed a `HashMap` 
 
 **Not covered.** The JDK's enums of files, threads, reflection, networks and security, and its other objects with identity hash codes, such as `Currency`. A unit test of a component has the JVM's own hash codes.
 
-**Test.** `JdkEnumHashTest`.
+**Tests.** `JdkEnumHashTest`. `VerifierTest.knownBugIdentityHashCodeOfASharedObjectIsNotFound` expects the remaining failure.

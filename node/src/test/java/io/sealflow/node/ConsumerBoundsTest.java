@@ -203,7 +203,8 @@ class ConsumerBoundsTest {
     assertThat(pipeline.readIds(consumer, ids -> ids.size() == 2)).containsExactly(0L, 1L);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(consumer.hasCaughtUp()).isFalse();
-    IntStream.rangeClosed(firstReturningId, lastReturningId).forEach(simulation.getNetwork()::reconnect);
+    IntStream.rangeClosed(firstReturningId, lastReturningId)
+        .forEach(simulation.getNetwork()::reconnect);
     assertThat(pipeline.readIds(consumer, _ -> consumer.hasCaughtUp())).isEmpty();
   }
 

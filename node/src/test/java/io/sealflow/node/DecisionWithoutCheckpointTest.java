@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.control.ClusterStatus;
+import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.metadata.ShardPlacement;
 import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.worker.checkpoint.CheckpointMessages.ManifestRequest;
@@ -11,6 +12,7 @@ import io.sealflow.worker.computed.ComputedLogMessages.Votes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,6 +68,39 @@ class DecisionWithoutCheckpointTest extends PoisonFixture {
     assertThat(readColumn("errors", "code")).hasSize(1);
   }
 
+  /** An expected failure; see journal/bug-decision-blocks-empty-replica.md. */
+  @Test
+  void knownBugReplicaThatHasProcessedTheSkippedRecordWaitsForACheckpoint() {
+    startPipeline(Placement.ORDER);
+    List<SimulatedNode> replicas = getSubjectReplicas();
+    int firstAddress = replicas.get(0).getAddress();
+    // Without votes, no replica takes a checkpoint. Only the first one gets the input for now.
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(message instanceof Votes)
+                    && (!(message instanceof FeedMessages.Data)
+                        || receiver == firstAddress
+                        || replicas.stream().noneMatch(each -> each.getAddress() == receiver)));
+    await(producer.send(List.of(0L, 1L)));
+    simulation.runFor(Duration.ofMillis(100));
+    REMAINING_FAILURES.set(0);
+    sendPoisonRecords();
+    simulation.runFor(Duration.ofSeconds(1));
+    replicas.get(0).crash();
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    simulation.getNetwork().setFilter((_, _, message) -> !(message instanceof Votes));
+    simulation.runFor(Duration.ofSeconds(10));
+    await(admin.skipRecord(findRecordId()));
+    replicas.get(1).crash();
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    replicas.get(0).restart();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(countStopsAtSecondRecord()).as("2 once the bug is fixed").isEqualTo(1);
+  }
+
   private void startPipeline(Placement placement) {
     startProducer(placement, 1);
     await(admin.waitUntilReady(Duration.ofMinutes(1)));
@@ -88,12 +123,16 @@ class DecisionWithoutCheckpointTest extends PoisonFixture {
 
   private void skipFirstRecord(Duration stopDelay) {
     REMAINING_FAILURES.set(Integer.MAX_VALUE);
+    sendPoisonRecords();
+    simulation.runFor(stopDelay);
+    await(admin.skipRecord(findRecordId()));
+  }
+
+  private void sendPoisonRecords() {
     BatchBuilder events = new BatchBuilder(producer.getSchema());
     LongStream.of(POISON_ID, 250, 260).forEach(id -> events.addRow(List.of(0L, id)));
     await(producer.sendBatch(events.build()));
     await(producer.seal(HOUR));
-    simulation.runFor(stopDelay);
-    await(admin.skipRecord(findRecordId()));
   }
 
   private long countStopsAtSecondRecord() {

@@ -17,6 +17,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Calendar;
+import java.util.Currency;
 import java.util.GregorianCalendar;
 import java.util.HashSet;
 import java.util.List;
@@ -245,6 +246,14 @@ public final class PlantedComponents {
     @Override
     public void onRecord(Row row, State state) {
       emitValue(new HashSet<>(List.of(Tier.values())).toString().hashCode());
+    }
+  }
+
+  /** All copies of this class share the currency, whose hash code differs between processes. */
+  public static class CurrencyHash extends Base {
+    @Override
+    public void onRecord(Row row, State state) {
+      emitValue(Currency.getInstance("EUR").hashCode());
     }
   }
 

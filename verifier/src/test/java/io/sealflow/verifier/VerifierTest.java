@@ -8,6 +8,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,19 @@ class VerifierTest {
           .hasSizeBetween(minStepCount, 8);
       assertThat(finding.runs().stream().map(Finding.Trace::output)).doesNotHaveDuplicates();
     }
+  }
+
+  /** An expected failure; see journal/bug-differences-between-processes.md. */
+  @Test
+  void knownBugIdentityHashCodeOfASharedObjectIsNotFound() {
+    Currency euro = Currency.getInstance("EUR");
+    assertThat(euro.hashCode()).isEqualTo(System.identityHashCode(euro));
+    Pipeline pipeline = PipelineLoader.loadText(PIPELINE.formatted("CurrencyHash", "events", "CR"));
+
+    VerificationReport report =
+        verify(pipeline, 1, VerificationOptions.QUICK.caseCount(), Map.of());
+
+    assertThat(report.components().getFirst().finding()).as("not null once it is fixed").isNull();
   }
 
   @Test
