@@ -13,6 +13,7 @@ import io.sealflow.protocol.metadata.Replacement;
 import io.sealflow.protocol.wire.Principal;
 import io.sealflow.transport.ClusterFile;
 import io.sealflow.transport.Credential;
+import io.sealflow.transport.UnreachableClusterException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Comparator;
@@ -71,15 +72,15 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     ClusterFile cluster = ClusterFile.read(options.getClusterPath());
     PrintWriter output = Objects.requireNonNull(spec).commandLine().getOut();
-    List<Integer> nodeIds = cluster.nodes().stream().map(NodeSpec::id).toList();
     Credential credential = options.readCredential(cluster);
     if (printsHotKeys && !credential.getPrincipal().hasRole(Principal.Role.ADMIN)) {
       throw new IllegalArgumentException("--hot-keys needs an administrator's credential");
     }
     ClusterHealth health;
     String archiveSummary;
-    try (var client = SealflowClient.connect(cluster, credential, nodeIds)) {
-      health = queryHealth(new HealthCheck(client));
+    long startNanos = System.nanoTime();
+    try (var client = connectClient(cluster, credential, startNanos)) {
+      health = queryHealth(new HealthCheck(client), startNanos);
       archiveSummary = health.status() == null ? "" : ArchiveReports.describeArchive(client);
       if (health.status() != null && credential.getPrincipal().hasRole(Principal.Role.ADMIN)) {
         ClusterRevocations.reportStoredRevocations(cluster, client.getAdminClient());
@@ -107,12 +108,30 @@ final class ClusterStatusCommand implements Callable<Integer> {
         : ExitStatus.CLUSTER_FAILURE;
   }
 
-  private ClusterHealth queryHealth(HealthCheck check) throws InterruptedException {
-    long startNanos = System.nanoTime();
+  private SealflowClient connectClient(ClusterFile cluster, Credential credential, long startNanos)
+      throws InterruptedException {
+    List<Integer> nodeIds = cluster.nodes().stream().map(NodeSpec::id).toList();
+    while (true) {
+      try {
+        return SealflowClient.connect(cluster, credential, nodeIds);
+      } catch (UnreachableClusterException failure) {
+        if (!isWithinWaitTimeout(startNanos)) {
+          throw failure;
+        }
+        Thread.sleep(POLL_DELAY);
+      }
+    }
+  }
+
+  private boolean isWithinWaitTimeout(long startNanos) {
+    return waitTimeout != null
+        && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(waitTimeout) < 0;
+  }
+
+  private ClusterHealth queryHealth(HealthCheck check, long startNanos)
+      throws InterruptedException {
     ClusterHealth health = check.queryHealth();
-    while (waitTimeout != null
-        && !health.toleratesRestart()
-        && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(waitTimeout) < 0) {
+    while (!health.toleratesRestart() && isWithinWaitTimeout(startNanos)) {
       Thread.sleep(POLL_DELAY);
       health = check.queryHealth();
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,25 @@ class ClusterCommandTest {
     Result status = runCommand("cluster", "status");
     assertThat(status.exitStatus()).isEqualTo(ExitStatus.CLUSTER_FAILURE);
     assertThat(status.error()).startsWith("error: the cluster is unreachable").hasLineCount(1);
+  }
+
+  @Test
+  void statusWaitsUntilTheNodesListen() {
+    try {
+      runCommand("cluster", "start", "--controllers=1", "--gateways=0");
+      runCommand("cluster", "stop");
+      CompletableFuture<Result> waitingStatus =
+          CompletableFuture.supplyAsync(() -> runCommand("cluster", "status", "--wait=3m"));
+      // Meanwhile, the first connection attempt of waitingStatus fails too.
+      assertThat(runCommand("cluster", "status", "--wait=5s").error())
+          .startsWith("error: the cluster is unreachable");
+
+      runCommand("cluster", "start");
+
+      assertThat(waitingStatus.join().exitStatus()).isEqualTo(ExitStatus.SUCCESS);
+    } finally {
+      runCommand("cluster", "stop");
+    }
   }
 
   @Test

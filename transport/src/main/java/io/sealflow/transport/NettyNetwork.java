@@ -520,7 +520,7 @@ public final class NettyNetwork implements Network {
           candidates.stream()
               .map(peer -> peer + ": " + peer.getLastFailure())
               .collect(Collectors.joining("; "));
-      result.completeExceptionally(new ClusterException("the cluster is unreachable; " + failures));
+      result.completeExceptionally(new UnreachableClusterException(failures));
     } else {
       candidates.forEach(RemotePeer::connect);
       long nextDeadlineNanos =
