@@ -185,6 +185,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [Generating and verifying the benchmark load](benchmark-generator.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [What each change of speed gains](gains-by-change.md)
+- [Overload on small disks, on separate machines](overload-on-small-disks.md)
 
 ## Testing and documents
 
@@ -217,6 +218,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An export to a recreated topic omitted the earlier records](bug-kafka-export-recreated-topic.md)
 - [Exports to two Kafka clusters shared a subscription](bug-kafka-export-subscription.md)
 - [An oversized record stopped an export without `DescribeConfigs`](bug-kafka-export-unknown-limit.md)
+- [Saved Kafka records became dead letters after a changed path](bug-kafka-forgotten-gaps.md)
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
 - [`kafka import` exhausted its heap under backpressure](bug-kafka-import-heap-under-backpressure.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
@@ -250,6 +252,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A repeated `produce` confirmed lines that it had rejected as misspelt](bug-produce-former-misspelling.md)
 - [One path that was no regular file made `produce` save all files again](bug-produce-irregular-path.md)
 - [`produce` saved a linked file twice](bug-produce-linked-file.md)
+- [A half-written CSV record with a quoted line break was never sent](bug-produce-multiline-fragment.md)
 - [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
 - [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
 - [`produce` lost and spliced rejections](bug-produce-rejections.md)
@@ -402,6 +405,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [New replicas waited for lost predecessors although a peer had a checkpoint](bug-inheriting-replica-ignores-peer.md)
 - [A `latest` join lost its newest record when it left arrival order](bug-latest-join-after-arrival-order.md)
 - [A longer wait repeated output, or was refused](bug-longer-wait.md)
+- [A merge of shards made three corrupt replicas out of single ones](bug-merge-inherits-corrupt-runs.md)
 - [Waiting records got a mixture of two definitions](bug-mixed-definitions.md)
 - [Held output got a replacement's new code](bug-new-code-for-held-output.md)
 - [Records that waited for a seal got a replacement's new code](bug-new-code-for-waiting-records.md)
@@ -419,6 +423,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A removed source acknowledged events](bug-removed-source.md)
 - [A renamed or split `map` dropped the constants of waiting records](bug-renamed-map.md)
 - [Reordered fields changed the results of a kept component](bug-reordered-tie-fields.md)
+- [A resharding waited 120 s for a stopped shard](bug-resharding-meets-poison-record.md)
 - [The status demanded a sequencer for a replaced order](bug-retired-stage-sequencer.md)
 - [A key could change its side of a self-join](bug-self-join-side.md)
 - [A simplified filter dropped a waiting record](bug-simplified-filter.md)
@@ -439,10 +444,13 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A delayed `DELETE` removed a recreated subscription](bug-delayed-delete.md)
 - [A gateway ran a fenced request again](bug-fenced-request-runs-again.md)
 - [A fenced session answered requests that append nothing](bug-fenced-session-answers.md)
+- [Many connections ended a gateway, and stalled uploads blocked other producers](bug-gateway-connections.md)
 - [Valid requests exhausted the gateway's heap](bug-gateway-heap.md)
+- [Idle reads starved other reads, and wide records ended a gateway](bug-gateway-reads.md)
 - [A gateway's restart expired its producers 60 s early](bug-gateway-restart-expiry.md)
 - [The gateway let live producers expire](bug-gateway-session-timeout.md)
 - [Concurrent lookups of large records ended every gateway](bug-lookup-memory.md)
+- [Python could not look up a NaN or infinite key](bug-nan-lookup-key.md)
 - [Unchanged retries of old requests, and long replays, got `OUTCOME_UNKNOWN`](bug-old-requests-uncomparable.md)
 - [Reads of an unavailable sink blocked a gateway's other reads](bug-reads-of-an-unavailable-sink.md)
 - [Regressions of the stricter comparison and of the gateway's limits](bug-regressions-of-retries-and-gateway.md)
@@ -507,7 +515,9 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An upgrade from 0.1.0 split the key -0.0](bug-negative-zero-key.md)
 - [The default order ignored a window that overlaps the gate's](bug-overlapping-windows.md)
 - [`analyze` took quadratic time](bug-quadratic-stage-grouping.md)
+- [One event blocked all ingest nodes in `LIKE`](bug-quadratic-string-search.md)
 - [Three faults of RE2/J reached users](bug-regexp-library-faults.md)
+- [`replace()` can exhaust the heap of every ingest node (open)](bug-replace-expansion.md)
 - [A new time offset made an inner interval join match expired rows](bug-shifted-join-time.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)
@@ -521,6 +531,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Sorting a backfill by window does not bound its memory](bug-backfill-in-unordered-stages.md)
 - [After a backlog, no checkpoint fitted beside the journal](bug-backlog-leaves-no-space-for-checkpoint.md)
 - [A burst without spill space exhausted the heap](bug-burst-without-spill-space.md)
+- [A map that added 20 KB to each record ended all ingest nodes](bug-computed-strings-end-ingest-nodes.md)
 - [Concurrent closes of spilled windows end all workers](bug-concurrent-closes.md)
 - [Idle connections exhausted the heaps](bug-connection-buffers.md)
 - [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
@@ -541,7 +552,9 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [The close of a spilled window with large partitions ended all workers](bug-large-partitions-close.md)
 - [Short rows for keys with large stored state ended all workers](bug-large-stored-keys.md)
 - [Producers that ran ahead took the space that the others needed to seal](bug-leading-producers-fill-disk.md)
+- [An `IN` list of 2,000 integers ended all ingest nodes](bug-literals-end-ingest-nodes.md)
 - [A merge of many spill files exhausted the heap](bug-merge-of-many-runs.md)
+- [A drain exhausted the heap of the worker that took over](bug-moves-exhaust-worker-heap.md)
 - [A standby that took a join's burst in the opposite order exhausted its heap](bug-opposite-join-order.md)
 - [The state of one key ended all workers](bug-oversized-key.md)
 - [A paused replica never installed its checkpoint](bug-paused-replica-never-commits.md)
