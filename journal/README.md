@@ -517,7 +517,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [`analyze` took quadratic time](bug-quadratic-stage-grouping.md)
 - [One event blocked all ingest nodes in `LIKE`](bug-quadratic-string-search.md)
 - [Three faults of RE2/J reached users](bug-regexp-library-faults.md)
-- [`replace()` can exhaust the heap of every ingest node (open)](bug-replace-expansion.md)
+- [`replace()` can exhaust the heap of every ingest node (partly fixed)](bug-replace-expansion.md)
 - [A new time offset made an inner interval join match expired rows](bug-shifted-join-time.md)
 - [A record with an extreme time appeared in `errors` once for each sliding window](bug-sliding-overflow-errors.md)
 - [An SQL comment was evaluated as two minus signs](bug-sql-comment.md)

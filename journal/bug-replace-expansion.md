@@ -1,4 +1,4 @@
-# `replace()` can exhaust the heap of every ingest node (open)
+# `replace()` can exhaust the heap of every ingest node (partly fixed)
 
 Found by an independent model-run test.
 
@@ -6,14 +6,17 @@ Found by an independent model-run test.
 
 **Cause.** `StringFunctions.replaceAll` allocates its result before the row's size is checked. Many events of one entry that each stay below the row limit have the same effect.
 
-No fix was built. These were compared by reading:
-
-| Option | Why not |
+| Option | Result |
 |---|---|
 | Cut the result just beyond the row limit | An emitted row still goes to `errors`, but `length`, a comparison or `substring` would silently get a wrong value |
 | Throw without declaring that the call can fail | The plan omits and reorders expressions that cannot fail, and may give their component no error output |
-| From the rules V5, a call that can fail, unless its replacement is a short literal | The likely fix for one event. The analysis of changes must then equate it with the deployed call, or the switch of an unchanged file is refused and holds its sources |
+| From the rules V5, a call that can fail, unless its replacement is a short literal | The analysis of changes would have to equate it with the deployed call, or the switch of an unchanged file is refused and holds its sources |
+| The same, but only in sources and components that are first deployed under V5, as for checked casts (chosen) | An unchanged file keeps its calls, so no switch is refused |
 
-The last option does not help many events. That needs an entry to be evaluated in slices, or a limit of its rows by their own strings.
+**Fix.** `CHECKED_REPLACE` computes the length first, and fails with `RECORD_TOO_LARGE` beyond the limit of a record.
 
-**Tests.** The expected failures `replace-expansion-ends-ingest-nodes` and `expanding-events-end-ingest-nodes`.
+**Cost.** Such a call is evaluated even if nothing reads it, and the analysis treats it as able to fail.
+
+**Open.** Components that 0.4.0 deployed are not protected. Nor does the limit help with many events of one entry. That needs an entry to be evaluated in slices, or a limit of its rows by their own strings.
+
+**Tests.** `ReplaceGrowthTest`, and the expected failure `expanding-events-end-ingest-nodes`.

@@ -49,7 +49,10 @@ public record TimestampDefaults(RuleVersion rules, Set<String> millisecondNames)
     return millisecondNames.contains(formatSequencerExemption(sink));
   }
 
-  /** Returns whether the casts of the source or component {@code owner} check their precision. */
+  /**
+   * Returns whether the casts of the source or component {@code owner} check their precision, and
+   * its calls of {@code replace} their length.
+   */
   public boolean hasCheckedCasts(String owner) {
     return rules.isAtLeast(RuleVersion.V5)
         && !millisecondNames.contains(formatUncheckedCastsName(ALL_NAMES))

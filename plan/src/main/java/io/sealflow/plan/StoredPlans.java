@@ -39,6 +39,9 @@ public final class StoredPlans {
   private static final Pattern NARROW_DECIMAL =
       Pattern.compile("(?i)(decimal|numeric)\\s*\\((?!\\s*18\\b)");
 
+  /** Finds each call of {@code replace}, whose length only V5 checks, and some other text. */
+  private static final Pattern REPLACE_CALL = Pattern.compile("(?i)(?<!regexp_)replace");
+
   /** The option of a bundle that lists {@link TimestampDefaults#millisecondNames}. */
   public static final String MILLISECOND_NAMES = "millisecond_timestamps";
 
@@ -132,16 +135,17 @@ public final class StoredPlans {
   /** Returns the timestamps that keep milliseconds, by whichever rules {@code bundle} is loaded. */
   public static Set<String> readMillisecondNames(Bundle bundle) {
     RuleVersion rules = bundle.plan() == null ? RuleVersion.CURRENT : readRules(bundle);
-    if (!rules.isAtLeast(RuleVersion.V4)) {
-      return Set.of(TimestampDefaults.ALL_NAMES);
-    }
-    String names = bundle.options().get(MILLISECOND_NAMES);
+    String names =
+        rules.isAtLeast(RuleVersion.V4)
+            ? bundle.options().get(MILLISECOND_NAMES)
+            : TimestampDefaults.ALL_NAMES;
     Set<String> allNames = new TreeSet<>(names == null ? List.of() : List.of(names.split(",", -1)));
     if (rules == RuleVersion.V4) {
       allNames.addAll(readAssignedMillisecondNames(bundle));
-      if (NARROW_DECIMAL.matcher(bundle.pipelineText()).find()) {
-        allNames.add(TimestampDefaults.formatUncheckedCastsName(TimestampDefaults.ALL_NAMES));
-      }
+    }
+    if ((rules == RuleVersion.V4 && NARROW_DECIMAL.matcher(bundle.pipelineText()).find())
+        || (!rules.isAtLeast(RuleVersion.V5) && REPLACE_CALL.matcher(bundle.pipelineText()).find())) {
+      allNames.add(TimestampDefaults.formatUncheckedCastsName(TimestampDefaults.ALL_NAMES));
     }
     return allNames;
   }

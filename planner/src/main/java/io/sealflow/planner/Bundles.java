@@ -142,7 +142,9 @@ public final class Bundles {
     Bundle exempted = bundle;
     if (bundle.plan() != null && rules.isAtLeast(RuleVersion.V5)) {
       Set<String> names = new TreeSet<>(StoredPlans.readMillisecondNames(bundle));
-      if (names.addAll(findExemptions(bundle))) {
+      // Earlier rules imply this entry, so a bundle of the present ones has to store it.
+      String unchecked = TimestampDefaults.formatUncheckedCastsName(TimestampDefaults.ALL_NAMES);
+      if (names.addAll(findExemptions(bundle)) || names.contains(unchecked)) {
         exempted = StoredPlans.withMillisecondNames(bundle, names);
       }
     }

@@ -122,7 +122,12 @@ public enum ScalarFunction {
    * the characters after each match exceed 2^24 together, because each search may read them all, or
    * if the result exceeds the characters of a record.
    */
-  REGEXP_REPLACE;
+  REGEXP_REPLACE,
+  /**
+   * A {@link #REPLACE} that fails if its result exceeds the characters of a record. It has no name
+   * in expressions.
+   */
+  CHECKED_REPLACE;
 
   /** Returns whether a call can fail for another reason than the overflow of an exact number. */
   public boolean hasRestrictedDomain() {
@@ -138,7 +143,8 @@ public enum ScalarFunction {
           ACOS,
           DEGREES,
           SPLIT_PART,
-          REGEXP_REPLACE ->
+          REGEXP_REPLACE,
+          CHECKED_REPLACE ->
           true;
       default -> false;
     };

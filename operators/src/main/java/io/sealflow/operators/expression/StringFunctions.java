@@ -1,6 +1,7 @@
 package io.sealflow.operators.expression;
 
 import io.sealflow.model.expression.ScalarFunction;
+import io.sealflow.protocol.batch.BatchSizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,7 @@ final class StringFunctions {
           Map.entry(ScalarFunction.SPLIT_PART, StringFunctions::getPart),
           Map.entry(ScalarFunction.CONCAT, StringFunctions::concatenateAll),
           Map.entry(ScalarFunction.REPLACE, StringFunctions::replaceAll),
+          Map.entry(ScalarFunction.CHECKED_REPLACE, StringFunctions::replaceWithinLimit),
           Map.entry(ScalarFunction.LEAST, values -> findExtreme(values, -1)),
           Map.entry(ScalarFunction.GREATEST, values -> findExtreme(values, 1)));
 
@@ -108,6 +110,21 @@ final class StringFunctions {
       return String.join((String) values[2], splitText(text, target));
     }
     return target.isEmpty() ? text : text.replace(target, (String) values[2]);
+  }
+
+  private static String replaceWithinLimit(Object[] values) {
+    String text = (String) values[0];
+    String target = (String) values[1];
+    long growth = (long) ((String) values[2]).length() - target.length();
+    // The matches are counted only if the greatest possible number would exceed the limit.
+    if (!target.isEmpty()
+        && text.length() + text.length() / target.length() * Math.max(0, growth) > BatchSizes.MAX_ROW_CHARACTERS) {
+      long length = text.length() + (splitText(text, target).size() - 1) * growth;
+      if (growth > 0 && length > BatchSizes.MAX_ROW_CHARACTERS) {
+        throw new IllegalArgumentException("replace would return " + length + " characters");
+      }
+    }
+    return replaceAll(values);
   }
 
   private static String findExtreme(Object[] values, int sign) {

@@ -18,6 +18,7 @@ final class StringGrowth {
       Set.of(
           ScalarFunction.CONCAT,
           ScalarFunction.REPLACE,
+          ScalarFunction.CHECKED_REPLACE,
           ScalarFunction.REGEXP_REPLACE,
           ScalarFunction.UPPER,
           ScalarFunction.LOWER);
