@@ -12,6 +12,9 @@
 
 **Fix.** `EntryRowLimit` follows literals and lookup values through the inline components. Producers get the result in `Source.maxEntryRowCount`, and a stage applies it to its output logs. It needs the rules V5. That alone still ended the nodes, because five spans of 32 MB and a copy of each chunk for every reader exceed that heap. So `SpanLimit` now shrinks with the heap.
 
+**The first fix slowed producers.** An independent test put 100 KB into an unused column of a lookup table, and `produce` became seven times slower. The longest constant was charged to every string field,
+and the send window shrank with the entries. Lengths are now tracked by field, and the window keeps its rows.
+
 **Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings.
 
 **Tests.** `EntryRowLimitTest`, and `LargeEventTest.producerLimitsItsEntriesByTheComputedStrings`.

@@ -87,7 +87,8 @@ final class EntryAssembler {
       return;
     }
     retries.finishRetries();
-    int rowLimit = getRowLimit();
+    int sourceLimit = source.maxEntryRowCount();
+    int rowLimit = sourceLimit == 0 ? getRowLimit() : Math.min(sourceLimit, getRowLimit());
     int count =
         Math.max(
             1, Math.min(remainingCount, Math.min(rowLimit, MAX_ENTRY_BYTES / request.maxRowBytes)));
@@ -185,9 +186,7 @@ final class EntryAssembler {
   }
 
   private int getRowLimit() {
-    int sourceLimit = writer.getSource().maxEntryRowCount();
-    int maxRowCount = sourceLimit == 0 ? MAX_ENTRY_ROWS : Math.min(MAX_ENTRY_ROWS, sourceLimit);
-    return (int) Math.max(1, Math.min(maxRowCount, writer.getEntryLimitBytes() / bytesPerRow));
+    return (int) Math.max(1, Math.min(MAX_ENTRY_ROWS, writer.getEntryLimitBytes() / bytesPerRow));
   }
 
   private static long[] toArray(List<Long> sequences) {

@@ -30,7 +30,8 @@ class EntryRowLimitTest {
       value = {
         "name || LONG; text; 512",
         "name || LONG; upper(text); 256",
-        "LONG; text || name; 256",
+        "LONG; text || name; 512",
+        "LONG; lower(name); 0",
         "CASE WHEN name = '' THEN LONG ELSE name END; trim(text); 512",
         "LONG; text; 0",
         "CASE WHEN name IN (LONG, 'a') THEN lower(name) ELSE name END; text || '!'; 0",

@@ -2,13 +2,18 @@ package io.sealflow.plan;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.model.Component;
+import io.sealflow.model.LookupTable;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.expression.Expression;
 import io.sealflow.model.expression.NamedExpression;
 import io.sealflow.model.expression.ScalarFunction;
 import io.sealflow.model.table.TableColumn;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -22,11 +27,13 @@ public final class EntryRowLimit {
   /** Rows that add at most this many characters are within the other limits of an entry. */
   private static final long NEGLIGIBLE_ROW_CHARACTERS = 1 << 10;
 
-  /** The columns of lookup tables that {@link #fieldLength} does not include yet. */
-  private final List<Component.Lookup> unmeasuredLookups = new ArrayList<>();
+  /** By field name, the most characters that it has from constants in any stream so far. */
+  private final Map<String, Long> fieldLengths = new HashMap<>();
 
-  /** The most characters from constants in any field so far. */
-  private long fieldLength;
+  /**
+   * By field name, the columns of lookup tables that {@link #fieldLengths} does not include yet.
+   */
+  private final Map<String, List<LongSupplier>> unmeasuredColumns = new HashMap<>();
 
   private long rowCharacterCount;
 
@@ -45,7 +52,7 @@ public final class EntryRowLimit {
       switch (graph.findInline(stream)) {
         case Component.Mapping mapping -> limit.addFields(mapping.fields());
         case Component.Filter filter -> limit.addExpression(filter.where());
-        case Component.Lookup lookup -> limit.unmeasuredLookups.add(lookup);
+        case Component.Lookup lookup -> limit.addTable(lookup.table());
         case null, default -> {}
       }
     }
@@ -54,53 +61,56 @@ public final class EntryRowLimit {
         : (int) Math.max(1, MAX_COMPUTED_CHARACTERS / limit.rowCharacterCount);
   }
 
+  private void addTable(LookupTable table) {
+    for (int index = 0; index < table.schema().size(); index++) {
+      TableColumn column = table.columns().get(index);
+      unmeasuredColumns
+          .computeIfAbsent(table.schema().getField(index).name(), _ -> new ArrayList<>())
+          .add(
+              () ->
+                  IntStream.range(0, table.rowCount())
+                      .mapToLong(
+                          row -> column.getObject(row) instanceof String text ? text.length() : 0)
+                      .max()
+                      .orElse(0));
+    }
+  }
+
   private void addFields(List<NamedExpression> fields) {
-    long length =
-        fields.stream().mapToLong(field -> addExpression(field.expression())).max().orElse(0);
-    fieldLength = Math.max(fieldLength, length);
+    for (NamedExpression field : fields) {
+      if (!(field.expression() instanceof Expression.FieldReference reference
+          && reference.field().name().equals(field.name()))) {
+        fieldLengths.merge(field.name(), addExpression(field.expression()), Math::max);
+      }
+    }
   }
 
   /** Counts the strings that {@code expression} creates, and returns the length of its value. */
   private long addExpression(Expression expression) {
-    if (expression instanceof Expression.Literal literal) {
-      return literal.value() instanceof String text ? text.length() : 0;
-    }
-    boolean isString = expression.type() == FieldType.STRING;
-    if (expression instanceof Expression.FieldReference) {
-      return isString ? fieldLength : 0;
-    }
-    // The literals of date_format include the rules of its time zone.
-    boolean createsString =
-        isString
-            && expression instanceof Expression.Call call
-            && call.function() != ScalarFunction.DATE_FORMAT;
-    if (createsString) {
-      measureLookups();
-    }
     long[] lengths = expression.getOperands().stream().mapToLong(this::addExpression).toArray();
-    if (createsString) {
-      long length = Math.min(MAX_COMPUTED_CHARACTERS, LongStream.of(lengths).sum());
-      rowCharacterCount += length;
-      return length;
+    if (expression.type() != FieldType.STRING) {
+      return 0;
     }
-    return isString && !(expression instanceof Expression.Call)
-        ? LongStream.of(lengths).max().orElse(0)
-        : 0;
+    return switch (expression) {
+      case Expression.Literal literal -> literal.value() instanceof String text ? text.length() : 0;
+      case Expression.FieldReference reference -> measureField(reference.field().name());
+      // Its literals include the rules of its time zone.
+      case Expression.Call call when call.function() == ScalarFunction.DATE_FORMAT -> 0;
+      case Expression.Call _ -> {
+        long length = Math.min(MAX_COMPUTED_CHARACTERS, LongStream.of(lengths).sum());
+        rowCharacterCount += length;
+        yield length;
+      }
+      default -> LongStream.of(lengths).max().orElse(0);
+    };
   }
 
-  /** Reads all strings of the tables, so it runs only if a function can copy them. */
-  private void measureLookups() {
-    for (Component.Lookup lookup : unmeasuredLookups) {
-      for (int field = 0; field < lookup.table().schema().size(); field++) {
-        TableColumn column = lookup.table().columns().get(field);
-        boolean isString = lookup.table().schema().getField(field).type() == FieldType.STRING;
-        for (int row = 0; isString && row < lookup.table().rowCount(); row++) {
-          if (column.getObject(row) instanceof String text) {
-            fieldLength = Math.max(fieldLength, text.length());
-          }
-        }
-      }
+  /** Reads all values of a table's column, so it runs only for those that an expression uses. */
+  private long measureField(String name) {
+    for (LongSupplier column : unmeasuredColumns.getOrDefault(name, List.of())) {
+      fieldLengths.merge(name, column.getAsLong(), Math::max);
     }
-    unmeasuredLookups.clear();
+    unmeasuredColumns.remove(name);
+    return fieldLengths.getOrDefault(name, 0L);
   }
 }

@@ -144,7 +144,8 @@ public final class StoredPlans {
       allNames.addAll(readAssignedMillisecondNames(bundle));
     }
     if ((rules == RuleVersion.V4 && NARROW_DECIMAL.matcher(bundle.pipelineText()).find())
-        || (!rules.isAtLeast(RuleVersion.V5) && REPLACE_CALL.matcher(bundle.pipelineText()).find())) {
+        || (!rules.isAtLeast(RuleVersion.V5)
+            && REPLACE_CALL.matcher(bundle.pipelineText()).find())) {
       allNames.add(TimestampDefaults.formatUncheckedCastsName(TimestampDefaults.ALL_NAMES));
     }
     return allNames;

@@ -417,11 +417,13 @@ final class ExpressionResolver {
         throw ErrorCode.INVALID_VALUE.createException(
             position, "only an aggregate takes FILTER, but this is " + name + "()");
       }
-      Expression call = new FunctionCall(
-              name,
-              prepareArguments(name, tree.arguments.stream().map(this::resolveExpression).toList()),
-              position)
-          .resolveScalar(parser.getZoneReader(), rules);
+      Expression call =
+          new FunctionCall(
+                  name,
+                  prepareArguments(
+                      name, tree.arguments.stream().map(this::resolveExpression).toList()),
+                  position)
+              .resolveScalar(parser.getZoneReader(), rules);
       return hasCheckedCasts ? ReplaceCalls.limitGrowth(call) : call;
     }
     if (name.equals("lag") && scope.aggregates() != Aggregates.RUNNING) {

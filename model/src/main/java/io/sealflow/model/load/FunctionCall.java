@@ -68,7 +68,9 @@ record FunctionCall(String name, List<Expression> arguments, Position position) 
 
   private ScalarFunction findFunction() {
     List<String> names = new ArrayList<>();
-    for (ScalarFunction function : EnumSet.complementOf(EnumSet.of(ScalarFunction.FORMAT_FLOAT, ScalarFunction.CHECKED_REPLACE))) {
+    for (ScalarFunction function :
+        EnumSet.complementOf(
+            EnumSet.of(ScalarFunction.FORMAT_FLOAT, ScalarFunction.CHECKED_REPLACE))) {
       names.add(function.name().toLowerCase(Locale.ROOT));
       if (names.getLast().equals(ALIASES.getOrDefault(name, name))) {
         return function;

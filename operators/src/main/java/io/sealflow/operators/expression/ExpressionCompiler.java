@@ -214,6 +214,11 @@ public final class ExpressionCompiler {
       return NumericFunctions.createCall(call.function(), arguments, call.type());
     }
     return new StringFunctionEvaluator(
-        PatternFunctions.compileFunction(call), arguments, call.type(), call.function() == ScalarFunction.CHECKED_REPLACE ? ErrorCode.RECORD_TOO_LARGE : ErrorCode.INVALID_ARGUMENT);
+        PatternFunctions.compileFunction(call),
+        arguments,
+        call.type(),
+        call.function() == ScalarFunction.CHECKED_REPLACE
+            ? ErrorCode.RECORD_TOO_LARGE
+            : ErrorCode.INVALID_ARGUMENT);
   }
 }

@@ -118,7 +118,8 @@ final class StringFunctions {
     long growth = (long) ((String) values[2]).length() - target.length();
     // The matches are counted only if the greatest possible number would exceed the limit.
     if (!target.isEmpty()
-        && text.length() + text.length() / target.length() * Math.max(0, growth) > BatchSizes.MAX_ROW_CHARACTERS) {
+        && text.length() + text.length() / target.length() * Math.max(0, growth)
+            > BatchSizes.MAX_ROW_CHARACTERS) {
       long length = text.length() + (splitText(text, target).size() - 1) * growth;
       if (growth > 0 && length > BatchSizes.MAX_ROW_CHARACTERS) {
         throw new IllegalArgumentException("replace would return " + length + " characters");

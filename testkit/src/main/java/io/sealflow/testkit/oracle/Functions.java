@@ -107,7 +107,8 @@ final class Functions {
   private static Object applySearchFunction(
       ScalarFunction function, String text, String part, List<Object> arguments) {
     return switch (function) {
-      case REPLACE, CHECKED_REPLACE -> part.isEmpty() ? text : text.replace(part, (String) arguments.get(2));
+      case REPLACE, CHECKED_REPLACE ->
+          part.isEmpty() ? text : text.replace(part, (String) arguments.get(2));
       case STRPOS ->
           (Object) (text.contains(part) ? text.codePointCount(0, text.indexOf(part)) + 1L : 0L);
       case STARTS_WITH -> (Object) text.startsWith(part);
