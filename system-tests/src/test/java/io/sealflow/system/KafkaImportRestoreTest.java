@@ -92,6 +92,49 @@ class KafkaImportRestoreTest {
     }
   }
 
+  @Test
+  void importWithoutSealsConfirmsThatItHasNothingToResend() throws Exception {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Map<String, String> settings = Map.of("archive", archive.toUri().toString());
+    try (KafkaBroker broker = new KafkaBroker(directory)) {
+      broker.createTopic("events", 1);
+      try (LocalCluster cluster =
+          LocalCluster.start(
+              directory, new ClusterLayout(1, 3, 3, 0, settings).withSharedNodes())) {
+        String pipeline =
+            """
+            pipeline: restored
+            sources:
+              events: {fields: {id: int64}, seal: [id]}
+            sinks: [events]
+            """;
+        runCommand("deploy", Files.writeString(directory.resolve("pipeline.yaml"), pipeline));
+        broker.sendIds("events", 0, 0, 1);
+        try (var _ = broker.startConnector(directory, "import", "events", "events", "--no-seal")) {
+          waitUntil("the record is saved", () -> !runCommand("consume", "events").isEmpty());
+        }
+        runCommand("cluster", "backup");
+        cluster.getNodes().forEach(node -> cluster.kill(node.id()));
+        cluster.getNodes().forEach(node -> cluster.wipe(node.id()));
+      }
+
+      try {
+        runCommand("cluster", "start", "--restore");
+        waitUntil("the status names the producer", this::isResendPending);
+        try (var _ = broker.startConnector(directory, "import", "events", "events", "--no-seal")) {
+          runCommand("cluster", "status", "--wait=2m");
+        }
+      } finally {
+        CommandResult.execute("cluster", "stop", "--cluster", directory);
+      }
+    }
+  }
+
+  private boolean isResendPending() {
+    CommandResult status = CommandResult.execute("cluster", "status", "--cluster", directory);
+    return (status.output() + status.error()).contains("events/0");
+  }
+
   /** Every 100th event is sent two hours after its time. */
   private static List<Integer> listEventSeconds() {
     List<Integer> seconds = new ArrayList<>();

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -146,6 +147,7 @@ public final class KafkaImporter {
         addNewPartitions(identity, reader);
         commitOffsets(identity, reader, writer);
         scheduler.checkIdleSessions();
+        imports.values().forEach(PartitionImport::confirmResend);
         nextCommitNanos = System.nanoTime() + COMMIT_PERIOD.toNanos();
       }
       if (scheduler.pollRecords()) {
@@ -194,6 +196,11 @@ public final class KafkaImporter {
               reader.seek(
                   partition,
                   addImport(partition, producer, sealers.get(partition), starts, replays)));
+      reader
+          .endOffsets(added)
+          .forEach(
+              (partition, end) ->
+                  Objects.requireNonNull(imports.get(partition)).setResendEndOffset(end));
       if (starts.hasCommittedOffsets()) {
         // Only now is it known that the sequence numbers of these names are offsets of this topic.
         reserveNames(identity, producers);

@@ -73,6 +73,9 @@ final class PartitionImport {
   /** The offset after that of the last well-formed record. */
   private long nextRowOffset;
 
+  /** No record that a restore has lost lies at or beyond this offset. */
+  private long resendEndOffset = Long.MAX_VALUE;
+
   /** The offsets without a record that polls have passed: the end of each range by its start. */
   private NavigableMap<Long, Long> offsetGaps = new TreeMap<>();
 
@@ -177,6 +180,20 @@ final class PartitionImport {
       if (flush.isCompletedExceptionally()) {
         flush.get();
       }
+    }
+  }
+
+  /** Sets the end that the partition has after the opening of the producer. */
+  void setResendEndOffset(long offset) {
+    resendEndOffset = offset;
+  }
+
+  /** Tells a restored cluster, once, that the lost records were resent. No seal may ever say so. */
+  void confirmResend() {
+    if (getPosition().offset() >= resendEndOffset) {
+      resendEndOffset = Long.MAX_VALUE;
+      // This fails only with the session, which also fails the next slice or idle check.
+      var _ = producer.flushAutoSeal();
     }
   }
 
