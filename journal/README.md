@@ -376,6 +376,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A disk alarm outlived the full disk](bug-stale-disk-alarm.md)
 - [Hot keys were stale, and had wrong shares](bug-stale-hot-keys.md)
 - [The status page showed old values as current](bug-stale-status-page.md)
+- [`cluster status --wait` did not wait for the first node](bug-status-wait-before-nodes-listen.md)
 - [The status was healthy while the only producer never sealed](bug-unsealed-source-status.md)
 
 ### Replacements and reshardings
@@ -429,6 +430,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A simplified filter dropped a waiting record](bug-simplified-filter.md)
 - [A sliding aggregate lost its open windows when its aggregates changed](bug-sliding-state-layout.md)
 - [A threshold was not monotone for rows stored upstream](bug-stored-ranges.md)
+- [A switch stayed in `CHECKPOINTING` after disk space had returned](bug-switch-waits-after-full-disk.md)
 - [A table ignored records after its time field changed](bug-table-time-field-change.md)
 - [Replacements were refused for good after 7 MiB of topologies](bug-topologies-fill-up.md)
 - [An unchanged threshold was refused](bug-unchanged-threshold-refused.md)
@@ -477,6 +479,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Clients got too much metadata, and no addresses](bug-client-metadata.md)
 - [A consumer on a slow link left each server before its data arrived](bug-consumer-failover-livelock.md)
 - [A consumer that outlives a restore](bug-consumers-across-restore.md)
+- [A leader's fast clock postdated a sink's deleted records for good](bug-deletion-time-of-fast-leader.md)
 - [Stale replicas reported the end of a log that had left them](bug-end-of-former-replicas.md)
 - [A reader without a cursor got `CURSOR_EXPIRED`](bug-expired-without-cursor.md)
 - [One large record failed its whole batch](bug-large-record-fails-batch.md)
@@ -537,6 +540,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A burst of a custom component filled the workers' disks](bug-custom-burst-fills-disks.md)
 - [A cycle deadlocked when its own log filled the journal](bug-cycle-at-full-journal.md)
 - [Deleted files filled the disk, and a step then filled the heap](bug-deleted-files-fill-disk.md)
+- [A full journal was compacted without end, and outgrew its disk](bug-endless-journal-compaction.md)
 - [State that a ttl had expired stayed on disk](bug-expired-state-stays-on-disk.md)
 - [A few large custom objects among many small ones ended all workers](bug-few-large-objects.md)
 - [One call exceeds the limit of window state](bug-folded-lanes-overshoot.md)
@@ -563,7 +567,8 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [An upgrade corrupted the rows of a large interval join](bug-restore-into-spilled-window.md)
 - [A replacement on short disks put all workers into a crash loop](bug-restore-on-full-disk.md)
 - [A full journal cancelled the replacement that added a retention](bug-retention-at-full-journal.md)
-- [Open: simulated clusters with small journals miss the 60 s for progress](bug-simulation-timeout-on-small-journals.md)
+- [The index of stored keys filled a worker's disk](bug-seal-index-fills-disk.md)
+- [Small journals were too slow for their input](bug-simulation-timeout-on-small-journals.md)
 - [A hot key of a sliding count(distinct) ended all workers at its close](bug-sliding-distinct-hot-key.md)
 - [2,000 events of a sliding count(distinct) with a float sum ended all workers](bug-sliding-distinct-windows.md)
 - [A backlog of many shards drained slowly on a busy machine](bug-slow-backlog-of-many-shards.md)

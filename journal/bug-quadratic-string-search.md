@@ -8,4 +8,4 @@
 
 **Open.** A long pattern with `_` is still quadratic. Bit-parallel matching gains only a factor of 64 and needs a mask for each distinct character, and letting such a pattern fail would change which pipelines can fail.
 
-**Test.** `StringSearchTest`.
+**Tests.** `StringSearchTest`, and the expected failure `long-wildcard-pattern-blocks-ingest-nodes`.

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
+import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.client.SinkBatch;
 import io.sealflow.client.SinkConsumer;
 import io.sealflow.engine.PipelineCompiler;
+import io.sealflow.node.pipeline.CheckedChange;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchSizes;
@@ -80,25 +82,33 @@ class LargeEventTest {
     SealflowClient client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
     Producer producer =
         deployPipeline(client, suffixLength, "result: {type: filter, input: wide, where: id < 60}");
-    List<Integer> rowCounts = new ArrayList<>();
-    simulation
-        .getNetwork()
-        .setFilter(
-            (_, _, message) -> {
-              if (message instanceof LogMessages.Appends(List<LogMessages.Append> appends)) {
-                appends.stream()
-                    .flatMap(append -> append.entries().stream())
-                    .filter(LogEntry.Events.class::isInstance)
-                    .map(entry -> EncodedBatch.readRowCount(((LogEntry.Events) entry).batch()))
-                    .forEach(rowCounts::add);
-              }
-              return true;
-            });
+    List<Integer> rowCounts = recordEntryRowCounts();
 
     sendEvents(producer, 0, 1000);
 
     assertThat(rowCounts).isNotEmpty().allMatch(count -> count * suffixLength <= 8 << 20);
     assertThat(readIds(client, 60, suffixLength)).hasSize(60);
+  }
+
+  /** An expected failure; see journal/bug-computed-strings-end-ingest-nodes.md. */
+  @Test
+  void knownBugOpenProducerMissesTheLimitOfAReplacement() {
+    String component = "result: {type: filter, input: wide, where: id < 0}";
+    SealflowClient client = new AssembledCluster(simulation, nodes).connect(simulation.addClient());
+    Producer producer = deployPipeline(client, 1, component);
+    ReplacementClient replacements = new ReplacementClient(client);
+    CheckedChange checked =
+        CheckedChange.check(
+            await(replacements.getStatus()),
+            createBundle(1, component),
+            createBundle(100_000, component),
+            CheckedChange.Overrides.NONE);
+    await(replacements.replace(checked.change(), TIMEOUT));
+    List<Integer> rowCounts = recordEntryRowCounts();
+
+    sendEvents(producer, 0, 1000);
+
+    assertThat(rowCounts).contains(1000);
   }
 
   /** With the larger {@code configuredRows}, the output's share of the budget is the limit. */
@@ -134,9 +144,31 @@ class LargeEventTest {
         .isEqualTo(LongStream.range(0, eventCount).boxed().toList());
   }
 
+  private List<Integer> recordEntryRowCounts() {
+    List<Integer> rowCounts = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof LogMessages.Appends(List<LogMessages.Append> appends)) {
+                appends.stream()
+                    .flatMap(append -> append.entries().stream())
+                    .filter(LogEntry.Events.class::isInstance)
+                    .map(entry -> EncodedBatch.readRowCount(((LogEntry.Events) entry).batch()))
+                    .forEach(rowCounts::add);
+              }
+              return true;
+            });
+
+    return rowCounts;
+  }
+
+  private static Bundle createBundle(int suffixLength, String component) {
+    return Bundles.create(PIPELINE.formatted("x".repeat(suffixLength), component), Map.of());
+  }
+
   private Producer deployPipeline(SealflowClient client, int suffixLength, String component) {
-    Bundle bundle =
-        Bundles.create(PIPELINE.formatted("x".repeat(suffixLength), component), Map.of());
+    Bundle bundle = createBundle(suffixLength, component);
     await(
         client
             .getAdminClient()
