@@ -140,6 +140,33 @@ class ReplacedReplicaSkipTest extends PoisonFixture {
     assertSkipIsRefusedAfterRestart();
   }
 
+  /** With restarted controllers, only the records of the silent nodes have what they had synced. */
+  @ParameterizedTest
+  @CsvSource({"SEAL, false", "SEAL, true", "FOLD, true", "ORDER, false", "ORDER, true"})
+  void deliveredRecordCannotBeSkippedAfterSnapshotsThatPrecedeTheVotersReports(
+      Placement placement, boolean restartsControllers) {
+    startWithoutSecondWorker(placement);
+    List<SimulatedNode> voters = List.of(getWorkers().get(0), getWorkers().get(2));
+    var oldDisks = voters.stream().map(voter -> voter.getDisk().takeSnapshot()).toList();
+    deliverRecord();
+    simulation.runFor(Duration.ofMillis(1500));
+    for (int index = 0; index < voters.size(); index++) {
+      voters.get(index).crash();
+      voters.get(index).getDisk().restore(oldDisks.get(index));
+    }
+    REMAINING_FAILURES.set(Integer.MAX_VALUE);
+
+    if (restartsControllers) {
+      simulation.runFor(Duration.ofSeconds(5));
+      assertSkipIsRefusedAfterRestart();
+    } else {
+      getWorkers().forEach(SimulatedNode::restart);
+      simulation.runFor(Duration.ofSeconds(40));
+      assertThat(getAlarms()).hasSize(3);
+      assertThatThrownBy(this::skipRecord).hasMessageContaining("may have been delivered");
+    }
+  }
+
   /** An expected failure; see journal/bug-skip-after-two-snapshots.md. */
   @ParameterizedTest
   @EnumSource(names = {"SEAL", "ORDER"})

@@ -45,6 +45,7 @@ final class DiskIdentityStore {
   private @Nullable String copyName;
 
   private boolean isSyncing;
+  private long syncedVersion;
   private boolean isCopyDurable;
   private @Nullable Runnable onCopyDurable;
 
@@ -67,6 +68,11 @@ final class DiskIdentityStore {
 
   DiskIdentity getIdentity() {
     return new DiskIdentity(clusterId, position);
+  }
+
+  /** Returns a version that the position has after any crash or power loss; 0 before a sync. */
+  long getSyncedVersion() {
+    return syncedVersion;
   }
 
   /**
@@ -166,6 +172,7 @@ final class DiskIdentityStore {
     positionFile.sync(
         () -> {
           isSyncing = false;
+          syncedVersion = synced.version();
           if (!synced.timeline().equals(position.timeline())) {
             syncPosition();
           } else if (!synced.equals(position)) {

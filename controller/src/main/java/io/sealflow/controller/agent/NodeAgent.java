@@ -318,7 +318,8 @@ public final class NodeAgent {
                 ? context.loop().getWallClockMillis()
                 : NodeReport.NO_CLOCK,
             getMetadata().getVersion(),
-            isJournalShort.getAsBoolean());
+            isJournalShort.getAsBoolean(),
+            identityStore.getSyncedVersion());
     isPathNew &= unreportedLoad == null;
     unreportedLoad = null;
     relayReports(new ReportBatch(0, List.of(report)));

@@ -75,6 +75,7 @@ public final class NodeMessages implements MessageCatalog {
    * @param wallClockMillis {@link #NO_CLOCK}, except with a load and in the first reports on a path
    * @param metadataVersion that of the sender's copy
    * @param isJournalShort whether the node's journal has lacked space in the last seconds
+   * @param syncedVersion the metadata version in the durable position of the sender's disk, or 0
    */
   public record NodeReport(
       int nodeId,
@@ -85,7 +86,8 @@ public final class NodeMessages implements MessageCatalog {
       long monotonicMillis,
       long wallClockMillis,
       @SinceRevision(value = 5, isOptional = true) long metadataVersion,
-      @SinceRevision(value = 5, isOptional = true) boolean isJournalShort) {
+      @SinceRevision(value = 5, isOptional = true) boolean isJournalShort,
+ @SinceRevision(value = 5, isOptional = true) long syncedVersion) {
     public static final long NO_CLOCK = 0;
   }
 

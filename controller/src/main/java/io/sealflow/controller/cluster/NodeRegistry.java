@@ -46,9 +46,15 @@ public final class NodeRegistry {
   // Covers the time that a relayed node needs to find another path.
   private static final int RELAYED_TIMEOUT_TICK_COUNT = 20;
 
+  private record SyncedVersion(long incarnation, long version) {}
+
   private final LeaderContext context;
   private final ClusterMetadata metadata;
   private final Map<Integer, Long> lastReportTicks = new HashMap<>();
+
+  /** By node id, the latest report's. */
+  private final Map<Integer, SyncedVersion> syncedVersions = new HashMap<>();
+
   private long tick;
   private boolean isCommitting;
 
@@ -79,6 +85,10 @@ public final class NodeRegistry {
       return false;
     }
     lastReportTicks.put(report.nodeId(), tick);
+    if (report.syncedVersion() > getSyncedVersion(node)) {
+      syncedVersions.put(
+          report.nodeId(), new SyncedVersion(report.incarnation(), report.syncedVersion()));
+    }
     context.getOutages().recordReport(report.nodeId());
     if (report.wallClockMillis() != NodeReport.NO_CLOCK) {
       context.getClock().recordReport(report.nodeId(), report.wallClockMillis());
@@ -146,19 +156,36 @@ public final class NodeRegistry {
           request.disk().lacksPosition() ? HistoryPosition.getLatest(metadata) : null;
       return new Registration(clusterId, node.incarnation(), null, position);
     }
-    transaction.put(
-        new NodeRecord(
-            spec,
-            request.incarnation(),
-            true,
-            node != null && node.draining(),
-            request.maxHeapBytes(),
-            request.previousIncarnation(),
-            request.release()));
+    transaction.put(createRecord(request, node));
     LegacyOutput.recordEnds(metadata, spec.id(), request.outputEnds(), transaction);
     lastReportTicks.put(spec.id(), tick);
     context.getDependencies().setDependencies(spec, request.dependencies());
     return new Registration(clusterId, request.incarnation(), null);
+  }
+
+  private NodeRecord createRecord(RegisterNode request, @Nullable NodeRecord previous) {
+    return new NodeRecord(
+        request.spec(),
+        request.incarnation(),
+        true,
+        previous != null && previous.draining(),
+        request.maxHeapBytes(),
+        request.previousIncarnation(),
+        request.release(),
+        0,
+        previous != null && request.disk().position().version() < getSyncedVersion(previous));
+  }
+
+  /** Returns the highest version that the latest start of {@code node} is known to have synced. */
+  private long getSyncedVersion(NodeRecord node) {
+    SyncedVersion reported = syncedVersions.get(node.spec().id());
+    return reported != null && reported.incarnation == node.incarnation()
+        ? Math.max(reported.version, node.syncedVersion())
+        : node.syncedVersion();
+  }
+
+  private NodeRecord changeLiveness(NodeRecord node, boolean isLive) {
+    return node.withState(isLive, node.draining()).withSyncedVersion(getSyncedVersion(node));
   }
 
   /**
@@ -204,7 +231,7 @@ public final class NodeRegistry {
     if (node != null && node.incarnation() == request.incarnation()) {
       LOGGER.info("Node {} is stopping", node.spec().name());
       context.getOutages().recordStop(request.nodeId(), request.incarnation());
-      transaction.put(node.withState(false, node.draining()));
+      transaction.put(changeLiveness(node, false));
     }
     return new Done();
   }
@@ -243,7 +270,7 @@ public final class NodeRegistry {
               : tick - reportTick <= timeout;
       if (isLive != node.live() && !(isLive && context.getOutages().isStopped(node))) {
         LOGGER.info("Node {} is {}", node.spec().name(), isLive ? "live again" : "unreachable");
-        transaction.put(node.withState(isLive, node.draining()));
+        transaction.put(changeLiveness(node, isLive));
       }
     }
     if (!transaction.isEmpty()) {

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param maxHeapBytes the heap size of that start, or 0 if it is unknown
  * @param previousIncarnation the start that had registered before it, or 0 if that is unknown
  * @param release that of the latest start; null if it had no feature levels
+ * @param syncedVersion a metadata version that the latest start has reported to be on its disk. It
+ *     is stored when that start stops or falls silent
+ * @param hasOldDisk whether the latest start has found an earlier version on its disk than the
+ *     previous one had reported
  */
 public record NodeRecord(
     NodeSpec spec,
@@ -24,7 +28,9 @@ public record NodeRecord(
     boolean draining,
     @SinceRevision(3) long maxHeapBytes,
     @SinceRevision(4) long previousIncarnation,
-    @SinceRevision(4) @Nullable SoftwareRelease release)
+    @SinceRevision(4) @Nullable SoftwareRelease release,
+    @SinceRevision(value = 5, isOptional = true) long syncedVersion,
+    @SinceRevision(value = 5, isOptional = true) boolean hasOldDisk)
     implements MetadataRecord {
   public static int countProcesses(List<NodeRecord> nodes) {
     return (int) nodes.stream().map(node -> node.spec.process()).distinct().count();
@@ -33,12 +39,22 @@ public record NodeRecord(
   /** Creates the record of a node's first start. */
   public NodeRecord(
       NodeSpec spec, long incarnation, boolean live, boolean draining, long maxHeapBytes) {
-    this(spec, incarnation, live, draining, maxHeapBytes, 0, SoftwareRelease.CURRENT);
+    this(spec, incarnation, live, draining, maxHeapBytes, 0, SoftwareRelease.CURRENT, 0, false);
   }
 
   public NodeRecord withState(boolean isLive, boolean isDraining) {
     return new NodeRecord(
-        spec, incarnation, isLive, isDraining, maxHeapBytes, previousIncarnation, release);
+        spec, incarnation, isLive, isDraining, maxHeapBytes, previousIncarnation, release, syncedVersion, hasOldDisk);
+  }
+
+  public NodeRecord withSyncedVersion(long version) {
+    return new NodeRecord(
+        spec, incarnation, live, draining, maxHeapBytes, previousIncarnation, release, version, hasOldDisk);
+  }
+
+  /** Returns whether the latest start has the disk as the start {@code writerIncarnation} left it. */
+  public boolean continuesDiskOf(long writerIncarnation) {
+    return writerIncarnation == previousIncarnation && !hasOldDisk;
   }
 
   @Override

@@ -111,7 +111,7 @@ public final class VoteRecovery {
       findStartInput();
     }
     boolean wasStopped =
-        stoppedIncarnation != 0 && stoppedIncarnation == node.previousIncarnation();
+        stoppedIncarnation != 0 && node.continuesDiskOf(stoppedIncarnation);
     stoppedComponent = wasStopped ? failedComponent : null;
     boolean isRecovered =
         wasStopped
@@ -157,13 +157,13 @@ public final class VoteRecovery {
     return node != null && node.incarnation() == context.node().incarnation() ? node : null;
   }
 
-  /** A disk that the node's previous process has not written is an old copy. */
+  /** A disk is an old copy if it lacks what the node's previous process is known to have written. */
   private void checkDisk() {
     Contents stored = uncheckedContents;
     NodeRecord node = findRegistration();
     if (stored != null && node != null) {
       boolean isCurrent =
-          stored.incarnation == node.previousIncarnation()
+          node.continuesDiskOf(stored.incarnation)
               || stored.incarnation == node.incarnation();
       setHistory(isCurrent && !stored.hasLostVotes ? VoteHistory.UNVERIFIED : VoteHistory.LOST);
     }
