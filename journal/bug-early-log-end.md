@@ -50,6 +50,9 @@ A lead from reading the previous fix, reproduced by a directed simulation. Readi
 At a capture, a replica that is still recovering reports the bound that it knows from its peers and the latest restore, or that it knows none. With fewer than two bounds, the point lists the log in `unboundedLogs`,
 and its restored replicas start as `LOST`.
 
+**Wrong guess: a spare need not be excluded.** An independent model-run test had the leader replace the silent voter, and the empty spare's end then counted as a peer's. A peer now counts only once its history is not `LOST`
+(`StalePlacementTest.doesNotCatchUpAtTheEndOfAnOldDiskAndALaggingReplicaBesideASpare`). By reading, a spare that was down at the deployment, and gets the replica while it registers, is `UNVERIFIED` and still counts.
+
 | Rejected | Why |
 |---|---|
 | No point until two replicas have a bound | The recovery may need journal space, and truncation waits for the point |

@@ -1,5 +1,7 @@
 package io.sealflow.node;
 
+import io.sealflow.simulator.SimulatedNode;
+import java.util.function.IntPredicate;
 import static io.sealflow.node.CopyPipeline.PRODUCER;
 import static io.sealflow.node.CopyPipeline.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,6 +125,36 @@ class StalePlacementTest {
                 });
   }
 
+  /** The spare has none of the votes of the dead replica, which was the old disk's only witness. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void doesNotCatchUpAtTheEndOfAnOldDiskAndALaggingReplicaBesideASpare(long seed) {
+    startCluster(seed);
+    List<Integer> replicaIds = getReplicaNodes();
+    SimulatedNode restored = simulation.getNode(replicaIds.get(1));
+    var oldDisk = restored.getDisk().takeSnapshot();
+    withholdInput(receiver -> receiver == replicaIds.get(2));
+    deliverSecondRecord();
+
+    withholdInput(receiver -> receiver >= FIRST_WORKER_ID);
+    simulation.getNode(replicaIds.get(0)).crash();
+    restored.crash();
+    restored.getDisk().restore(oldDisk);
+    restored.restart();
+    simulation.runUntil(() -> !getReplicaNodes().contains(replicaIds.get(0)), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(readBeforeFaultsEnd()).containsExactly(0L, 1L);
+  }
+
+  private void withholdInput(IntPredicate isWithheldFrom) {
+    simulation
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(message instanceof FeedMessages.Data && isWithheldFrom.test(receiver)));
+  }
+
   @Test
   void catchesUpWithoutControllers() {
     startCluster(1);
@@ -141,10 +173,17 @@ class StalePlacementTest {
 
   /** Has record 1 delivered, and opens the reader's consumer 5 s before the faults end. */
   private List<Long> produceAndRead() {
+    deliverSecondRecord();
+    return readBeforeFaultsEnd();
+  }
+
+  private void deliverSecondRecord() {
     pipeline.waitFor(pipeline.sendEvents(producer, 1));
     SinkConsumer witness = pipeline.waitFor(pipeline.client.openConsumer(CONSUMER));
     pipeline.readIds(witness, ids -> ids.contains(1L));
+  }
 
+  private List<Long> readBeforeFaultsEnd() {
     simulation.schedule(
         Duration.ofSeconds(5), () -> simulation.getNetwork().setFilter((_, _, _) -> true));
     return readUntilCaughtUp();

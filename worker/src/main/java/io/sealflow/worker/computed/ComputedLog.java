@@ -240,17 +240,14 @@ final class ComputedLog implements OutputLog {
 
   /**
    * Returns whether later entries may have been delivered if this disk is a copy: by the replicas
-   * from before a restore, or with the vote of a peer that has been silent since this start.
+   * from before a restore, or with the vote of a peer that has been silent or has been replaced since this start.
    */
   boolean mayPrecedeDeliveredEntries() {
     hasCoveredPeers =
         hasCoveredPeers
             || (!votesByPeer.isEmpty()
                 && votesByPeer.values().stream()
-                    .allMatch(
-                        votes ->
-                            votes.getMinStoredOffset().orElse(Long.MAX_VALUE)
-                                <= getReadableOffset()));
+                    .allMatch(votes -> votes.getMinKnownVoteOffset() <= getReadableOffset()));
     return committedOffset < restoredEndOffset || !hasCoveredPeers;
   }
 

@@ -24,6 +24,7 @@ final class PeerVotes {
   private @Nullable OutputPosition uncommittedEnd;
   private OptionalLong minStoredOffset = OptionalLong.empty();
   private long minJournalEndOffset = Long.MAX_VALUE;
+  private long minKnownVoteOffset = Long.MAX_VALUE;
   private VoteHistory history = VoteHistory.UNVERIFIED;
 
   /**
@@ -41,6 +42,14 @@ final class PeerVotes {
    */
   long getMinJournalEndOffset() {
     return minJournalEndOffset;
+  }
+
+  /**
+   * As {@link #getMinStoredOffset}, but {@link Long#MAX_VALUE} until the peer has voted with a
+   * history that is not {@link VoteHistory#LOST}. A spare knows nothing of its predecessor's votes.
+   */
+  long getMinKnownVoteOffset() {
+    return minKnownVoteOffset;
   }
 
   /** Returns the peer's history at the time of {@link #getMinJournalEndOffset}. */
@@ -73,6 +82,9 @@ final class PeerVotes {
     // The uncommitted entries of a stopped replica may be wrong, and so never be committed.
     long offset = vote.isStopped() ? vote.committedOffset() : vote.storedOffset();
     minStoredOffset = OptionalLong.of(Math.min(offset, minStoredOffset.orElse(Long.MAX_VALUE)));
+    if (history != VoteHistory.LOST) {
+      minKnownVoteOffset = Math.min(minKnownVoteOffset, offset);
+    }
   }
 
   /** Returns the offset below which the peer durably holds the same entries. */
