@@ -1,7 +1,5 @@
 package io.sealflow.node;
 
-import io.sealflow.simulator.SimulatedNode;
-import java.util.function.IntPredicate;
 import static io.sealflow.node.CopyPipeline.PRODUCER;
 import static io.sealflow.node.CopyPipeline.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,10 +14,12 @@ import io.sealflow.protocol.feed.FeedMessages;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.simulator.SimulatedClient;
+import io.sealflow.simulator.SimulatedNode;
 import io.sealflow.simulator.Simulation;
 import io.sealflow.storage.journal.JournalSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

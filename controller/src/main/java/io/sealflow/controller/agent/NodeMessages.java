@@ -87,7 +87,7 @@ public final class NodeMessages implements MessageCatalog {
       long wallClockMillis,
       @SinceRevision(value = 5, isOptional = true) long metadataVersion,
       @SinceRevision(value = 5, isOptional = true) boolean isJournalShort,
- @SinceRevision(value = 5, isOptional = true) long syncedVersion) {
+      @SinceRevision(value = 5, isOptional = true) long syncedVersion) {
     public static final long NO_CLOCK = 0;
   }
 

@@ -44,15 +44,33 @@ public record NodeRecord(
 
   public NodeRecord withState(boolean isLive, boolean isDraining) {
     return new NodeRecord(
-        spec, incarnation, isLive, isDraining, maxHeapBytes, previousIncarnation, release, syncedVersion, hasOldDisk);
+        spec,
+        incarnation,
+        isLive,
+        isDraining,
+        maxHeapBytes,
+        previousIncarnation,
+        release,
+        syncedVersion,
+        hasOldDisk);
   }
 
   public NodeRecord withSyncedVersion(long version) {
     return new NodeRecord(
-        spec, incarnation, live, draining, maxHeapBytes, previousIncarnation, release, version, hasOldDisk);
+        spec,
+        incarnation,
+        live,
+        draining,
+        maxHeapBytes,
+        previousIncarnation,
+        release,
+        version,
+        hasOldDisk);
   }
 
-  /** Returns whether the latest start has the disk as the start {@code writerIncarnation} left it. */
+  /**
+   * Returns whether the latest start has the disk as the start {@code writerIncarnation} left it.
+   */
   public boolean continuesDiskOf(long writerIncarnation) {
     return writerIncarnation == previousIncarnation && !hasOldDisk;
   }

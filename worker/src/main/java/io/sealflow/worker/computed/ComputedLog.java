@@ -240,7 +240,8 @@ final class ComputedLog implements OutputLog {
 
   /**
    * Returns whether later entries may have been delivered if this disk is a copy: by the replicas
-   * from before a restore, or with the vote of a peer that has been silent or has been replaced since this start.
+   * from before a restore, or with the vote of a peer that has been silent or has been replaced
+   * since this start.
    */
   boolean mayPrecedeDeliveredEntries() {
     hasCoveredPeers =

@@ -110,8 +110,7 @@ public final class VoteRecovery {
     if (includesStartInput == null && endQuery == null) {
       findStartInput();
     }
-    boolean wasStopped =
-        stoppedIncarnation != 0 && node.continuesDiskOf(stoppedIncarnation);
+    boolean wasStopped = stoppedIncarnation != 0 && node.continuesDiskOf(stoppedIncarnation);
     stoppedComponent = wasStopped ? failedComponent : null;
     boolean isRecovered =
         wasStopped
@@ -157,14 +156,15 @@ public final class VoteRecovery {
     return node != null && node.incarnation() == context.node().incarnation() ? node : null;
   }
 
-  /** A disk is an old copy if it lacks what the node's previous process is known to have written. */
+  /**
+   * A disk is an old copy if it lacks what the node's previous process is known to have written.
+   */
   private void checkDisk() {
     Contents stored = uncheckedContents;
     NodeRecord node = findRegistration();
     if (stored != null && node != null) {
       boolean isCurrent =
-          node.continuesDiskOf(stored.incarnation)
-              || stored.incarnation == node.incarnation();
+          node.continuesDiskOf(stored.incarnation) || stored.incarnation == node.incarnation();
       setHistory(isCurrent && !stored.hasLostVotes ? VoteHistory.UNVERIFIED : VoteHistory.LOST);
     }
   }
