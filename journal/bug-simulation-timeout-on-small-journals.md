@@ -36,6 +36,15 @@ The first version counted the abandoned attempts toward its limit of eight. Thos
 
 **Cost.** Stalled writes can hold as much heap again as one pool of transfers, plus one object. A write beyond that still waits for 40 s, and so does everything once 16 stalled requests occupy a process's threads.
 
+## On real processes
+
+One run each on a loaded machine, before and after both fixes.
+
+| | 078589da | After |
+|---|---|---|
+| `produce` of 700 MB with `disk_budget: 64MiB` and a `file:` archive, s | 45.0 | 25.9 |
+| `cluster backup` while S3 never reads one upload, s | 41.6 | 2.9 |
+
 ## Tests
 
 `SmallJournalTest` and `HedgedObjectStoreTest`. The simulations also [compacted their full journals without end](bug-endless-journal-compaction.md).

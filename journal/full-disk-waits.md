@@ -30,6 +30,8 @@ These three follow from the code, and were not run. A fix has to let a shard app
 **Fixed for ordered cycles.** No checkpoint can hold the queued entries of a computed log, so that log now exceeds `disk_budget`, as far as the disk and the journal's index allow (`ReserveUse.ORDERED_CYCLE`). The sequencer still admits no further records meanwhile.
 `WorkerBackpressureTest.orderedCycleDrainsABurstThatExceedsTheJournal` showed the need: an unrelated change of timing made it queue 21 MB at a budget of 8 MiB, and stop for good. Test: `.orderedCycleMultipliesItsRecordsBeyondTheBudget`.
 
+On real processes with `disk_budget: 64MiB`, 4,000 records of 1 KB became 512,000. The stateless cycle had stopped at 258,188 before, and now delivered all. The ordered one delivered all both times, so only the simulation shows its stop.
+
 **Cost.** A cycle can fill the workers' disks down to their reserve, whatever `disk_budget` says. **Open.** A generation that exceeds the workers' disks too.
 
 ## Related, and fixed
