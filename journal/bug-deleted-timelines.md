@@ -32,7 +32,7 @@ so a crash during an upgrade cannot leave it refused. Until the first call has s
 
 **Rejected.** A third copy only moves the case. A flag in the node's record would be encoded at level 4 in the first registrations, and so be lost.
 
-**Cost.** The cluster's own directory is refused too if it loses both copies, or if it is of 0.3.0 or 0.4.0, which wrote one, and that is damaged before its first start with this release. It keeps its data, and the error names both remedies.
+**Cost.** The cluster's own directory is refused too if it loses both copies, or if it is of 0.4.0, which wrote one, and that is damaged before its first start with this release (`damaged-released-position-stops-node`). It keeps its data, and the error names both remedies.
 
 **Tests.** `AbandonedHistoryTest.aDiskThatHasLostBothCopiesOfItsPositionIsRefusedAtEachStart`, `aNewDiskIsAcceptedAfterAPowerLossAtAnyTimeOfItsFirstRegistration`, and `ReleasedDataTest` for the upgrades.
 
@@ -41,6 +41,6 @@ so a crash during an upgrade cannot leave it refused. Until the first call has s
 | Case | Why |
 |---|---|
 | A cursor that precedes all timelines | No registry of cursors bounds their age. Refusing them would end valid consumers |
-| A directory of 0.2.0 or earlier, at its node's first start with a release from 0.4.0 on | Neither it nor the controllers have anything that tells the histories apart, and it must open |
+| A directory without a position, at its node's first start after an upgrade from 0.3.0 or earlier | Neither it nor the controllers have anything that tells the histories apart, and it must open |
 | A damaged position of a history that has had no new leader since the backup | The second copy changes only with the timeline. A backup of stopped nodes always has a new one after it |
 | A node that kept running serves old entries until it reaches a restored controller | It cannot tell a restore from an outage of the controllers, during which it must serve |
