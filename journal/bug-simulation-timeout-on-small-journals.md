@@ -65,4 +65,6 @@ The stage's sink also frees its share only when both consumers have committed, w
 
 The store's change was withdrawn, because it did not fix the seed, and simulations would reach that pause less often. Passing a slow third replica sooner was not built: it would copy checkpoints when the disks can least afford them.
 
-**Reproduction.** `sealflow simulate --event-time --seeds 8100072`, which takes minutes. There is no directed test.
+**Seed 8100020 is open too.** It passed with the faster truncation alone, and failed the same wait again at c5aad27a, where other changes had given it another schedule. That run was not traced. The three archive seeds and 9100242 pass there.
+
+**Reproduction.** `sealflow simulate --event-time --seeds 8100072` or `--groups --seeds 8100020` at c5aad27a, which take minutes. There is no directed test.
