@@ -221,6 +221,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Saved Kafka records became dead letters after a changed path](bug-kafka-forgotten-gaps.md)
 - [An import deadlocked on a skewed backlog](bug-kafka-import-deadlock.md)
 - [`kafka import` exhausted its heap under backpressure](bug-kafka-import-heap-under-backpressure.md)
+- [A restored cluster stayed unhealthy beside an import without seals](bug-kafka-import-never-confirms-resend.md)
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
