@@ -59,14 +59,16 @@ def prepare_output(arguments: argparse.Namespace) -> None:
     print(f"Seed {arguments.seed}, output in {arguments.output}", flush=True)
 
 
-def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, kind: str, had_checksums: bool) -> None:
+def upgrade_cluster(cluster: Cluster, recording: Recording, product: Product, kind: str, release: Path) -> None:
     """Ends all nodes under load, with open windows, and starts those of product on their data."""
+    had_checksums = "SEQUENCE_CONFLICT" in (release / "docs/clients.md").read_text()
+    had_microseconds = "microsecond" in (release / "docs/pipelines.md").read_text()
     time.sleep(SECONDS_BEFORE_UPGRADE)
     print(f"{time.strftime('%T')} upgrade after a {kind}", flush=True)
     recording.history.append_record("fault", kind=f"upgrade after a {kind}", target="all nodes")
     (cluster.kill_nodes if kind == "crash" else cluster.stop_nodes)(cluster.nodes)
     recording.upgrade_clients(product)
-    recording.history.record_upgrade(had_checksums)
+    recording.history.record_upgrade(had_checksums, had_microseconds)
     cluster.set_product(product)
     cluster.start_nodes(cluster.nodes)
     cluster.wait_until_recovered()
@@ -80,8 +82,8 @@ def run_local_audit(arguments: argparse.Namespace) -> bool:
 
     def run_scenario(recording: Recording) -> None:
         if arguments.upgrade_from:
-            had_checksums = "SEQUENCE_CONFLICT" in (arguments.upgrade_from / "docs/clients.md").read_text()
-            upgrade_cluster(cluster, recording, Product(arguments.home), arguments.upgrade_after, had_checksums)
+            product = Product(arguments.home)
+            upgrade_cluster(cluster, recording, product, arguments.upgrade_after, arguments.upgrade_from)
         if arguments.replace:
             recording.start_replacements()
         schedule = SCHEDULES[arguments.faults](cluster, recording, arguments.seed, arguments.output / "snapshots")

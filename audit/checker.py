@@ -40,8 +40,8 @@ def check_history(history: History) -> tuple[list[Violation], Counter[str]]:
     saved: dict[str, list[Event]] = {source: [] for source in SOURCES}
     for producer in producers:
         saved[producer.source] += [event for event, outcome in producer.log if outcome == SAVED]
-    if history.upgraded_at:
-        # The sources that an earlier release has deployed keep rounding to milliseconds.
+    if history.upgraded_at and not history.had_microseconds:
+        # The sources that a release before 0.4.0 has deployed keep rounding to milliseconds.
         saved = {source: [event._replace(time=int(event.time)) for event in saved[source]] for source in SOURCES}
     counts["saved events"] = sum(map(len, saved.values()))
     violations += check_contents(history, saved)

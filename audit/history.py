@@ -29,9 +29,9 @@ class HistoryWriter:
             if not self._file.closed:
                 self._file.write(json.dumps(record, separators=(",", ":")) + "\n")
 
-    def record_upgrade(self, had_checksums: bool) -> None:
+    def record_upgrade(self, had_checksums: bool, had_microseconds: bool) -> None:
         """Records that no node or client of the earlier release runs any more."""
-        self.append_record("upgrade", had_checksums=had_checksums)
+        self.append_record("upgrade", had_checksums=had_checksums, had_microseconds=had_microseconds)
         self.is_earlier_release = False
 
     def close(self) -> None:
@@ -74,6 +74,7 @@ class History:
     load_ended_at: float = float("inf")
     upgraded_at: float = 0
     had_checksums: bool = False
+    had_microseconds: bool = False
     is_complete: bool = False
 
     def get_rows(self, sink: str, reader: str = "live") -> list[Row]:
@@ -107,6 +108,7 @@ def read_history(path: Path) -> History:
                 case "upgrade":
                     history.upgraded_at = record["at"]
                     history.had_checksums = record["had_checksums"]
+                    history.had_microseconds = record.get("had_microseconds", False)
                 case "load_end":
                     history.load_ended_at = record["at"]
                 case "end":

@@ -326,6 +326,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 ### Backups, upgrades and damaged files
 
 - [A power loss erased the dependency of an ordered output](bug-applied-cuts-power-loss.md)
+- [The audit reported wrong outputs after an upgrade from 0.4.0](bug-audit-rounds-microseconds.md)
 - [Backtests: the first window, copied objects and future events](bug-backtest-ranges.md)
 - [A corrupt spill file spread through a handover](bug-corrupt-final-checkpoint.md)
 - [One corrupt spill file stopped a replaced shard for good](bug-corrupt-inherited-spill-file.md)

@@ -15,8 +15,10 @@ Found by an independent model-run test.
 
 **Fix.** `CHECKED_REPLACE` computes the length first, and fails with `RECORD_TOO_LARGE` beyond the limit of a record.
 
+**The fix exempted too much.** A file of an earlier release is marked as unchecked if its text has such a call. The search took the word for one, also in a comment, and an independent test then added a cast that stayed unchecked. It now requires the parenthesis.
+
 **Cost.** Such a call is evaluated even if nothing reads it, and the analysis treats it as able to fail.
 
-**Open.** Components that 0.4.0 deployed are not protected. Nor does the limit help with many events of one entry. That needs an entry to be evaluated in slices, or a limit of its rows by their own strings.
+**Open.** Components that 0.4.0 deployed are not protected, nor are nested calls that each have a short literal. Nor does the limit help with many events of one entry. That needs an entry to be evaluated in slices, or a limit of its rows by their own strings.
 
 **Tests.** `ReplaceGrowthTest`, and the expected failure `expanding-events-end-ingest-nodes`.

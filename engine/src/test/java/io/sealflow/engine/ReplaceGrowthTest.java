@@ -3,7 +3,9 @@ package io.sealflow.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.model.RuleVersion;
+import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.topology.Bundle;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -60,5 +62,15 @@ class ReplaceGrowthTest {
     fixture.pipeline.finish();
 
     assertThat(fixture.pipeline.getRows("totals")).containsExactly(List.of(9_000_006L));
+  }
+
+  @Test
+  void wordInACommentExemptsNoComponent() {
+    String withoutCalls = PIPELINE.replace("replace(body, '%', name)", "body");
+    Bundle deployed =
+        Bundles.planBundle(
+            Bundles.create("# Run deploy --replace.\n" + withoutCalls, Map.of()), RuleVersion.V4);
+
+    assertThat(StoredPlans.readMillisecondNames(deployed)).isEmpty();
   }
 }

@@ -39,8 +39,10 @@ public final class StoredPlans {
   private static final Pattern NARROW_DECIMAL =
       Pattern.compile("(?i)(decimal|numeric)\\s*\\((?!\\s*18\\b)");
 
-  /** Finds each call of {@code replace}, whose length only V5 checks, and some other text. */
-  private static final Pattern REPLACE_CALL = Pattern.compile("(?i)(?<!regexp_)replace");
+  /**
+   * Finds each call of {@code replace}, whose length only V5 checks. YAML may escape its spaces.
+   */
+  private static final Pattern REPLACE_CALL = Pattern.compile("(?i)(?<!regexp_)replace[\\Wnt]*\\(");
 
   /** The option of a bundle that lists {@link TimestampDefaults#millisecondNames}. */
   public static final String MILLISECOND_NAMES = "millisecond_timestamps";
