@@ -28,7 +28,7 @@ final class StringFunctions {
           defineBinary(
               ScalarFunction.CONTAINS,
               (text, part) -> new StringSearch(part).findIndex(text, 0) >= 0),
-          defineBinary(ScalarFunction.LIKE, StringFunctions::matchesPattern),
+          defineBinary(ScalarFunction.LIKE, LikeMatcher::matchesPattern),
           Map.entry(ScalarFunction.SUBSTRING, StringFunctions::getSubstring),
           Map.entry(ScalarFunction.SPLIT_PART, StringFunctions::getPart),
           Map.entry(ScalarFunction.CONCAT, StringFunctions::concatenateAll),
@@ -136,48 +136,5 @@ final class StringFunctions {
       }
     }
     return extreme;
-  }
-
-  /** Matches a pattern without {@code _} in linear time. */
-  private static boolean matchesSegments(String text, List<String> segments) {
-    if (segments.size() == 1) {
-      return text.equals(segments.getFirst());
-    }
-    int index = text.startsWith(segments.getFirst()) ? segments.getFirst().length() : -1;
-    for (String segment : segments.subList(1, segments.size() - 1)) {
-      int start = index < 0 ? -1 : new StringSearch(segment).findIndex(text, index);
-      index = start < 0 ? -1 : start + segment.length();
-    }
-    return index >= 0
-        && index <= text.length() - segments.getLast().length()
-        && text.endsWith(segments.getLast());
-  }
-
-  /** Backtracks only to the last {@code %}, so that no pattern takes exponential time. */
-  private static boolean matchesPattern(String text, String pattern) {
-    if (pattern.length() > StringSearch.MAX_SHORT_LENGTH && pattern.indexOf('_') < 0) {
-      return matchesSegments(text, splitText(pattern, "%"));
-    }
-    int textIndex = 0;
-    int patternIndex = 0;
-    int retryPatternIndex = -1;
-    int retryTextIndex = 0;
-    while (textIndex < text.length()) {
-      int expected = patternIndex < pattern.length() ? pattern.codePointAt(patternIndex) : -1;
-      if (expected == '%') {
-        retryPatternIndex = ++patternIndex;
-        retryTextIndex = textIndex;
-      } else if (expected == '_' || expected == text.codePointAt(textIndex)) {
-        textIndex = text.offsetByCodePoints(textIndex, 1);
-        patternIndex += Character.charCount(expected);
-      } else if (retryPatternIndex >= 0) {
-        retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
-        textIndex = retryTextIndex;
-        patternIndex = retryPatternIndex;
-      } else {
-        return false;
-      }
-    }
-    return pattern.substring(patternIndex).chars().allMatch(character -> character == '%');
   }
 }
