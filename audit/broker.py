@@ -1,10 +1,9 @@
 """A Kafka broker on loopback, from Maven's artifacts."""
 
-import random
 import subprocess
 
-from cluster import PORT_RANGE, find_free_port
 from directed import Deployment
+from ports import reserve_port_pairs
 from product import AUDIT_DIRECTORY
 
 CLUSTER_ID = "c2VhbGZsb3ctYXVkaXQtMA"
@@ -14,7 +13,7 @@ class Broker:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         directory = deployment.directory
-        port = find_free_port(random.choice(PORT_RANGE[:-500]))
+        [port] = reserve_port_pairs(1)
         self.address = f"127.0.0.1:{port}"
         properties = {
             "node.id": 0,

@@ -2,11 +2,9 @@
 
 import json
 import os
-import random
 import re
 import shutil
 import signal
-import socket
 import ssl
 import subprocess
 import time
@@ -15,10 +13,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from ports import reserve_port_pairs
 from product import Product
 
-# Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-PORT_RANGE = range(24_000, 32_000, 2)
 RECOVERY_TIMEOUT_SECONDS = 120
 RECOVERY_METRICS = re.compile(
     r"^(sealflow_node_repairing|sealflow_shard_restoring|sealflow_shard_stopped)\S* [1-9]"
@@ -34,17 +31,6 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float, interval_s
             return False
         time.sleep(interval_seconds)
     return True
-
-
-def find_free_port(first_port: int) -> int:
-    """Returns the first port from first_port that can be bound together with the next one."""
-    for port in range(first_port, PORT_RANGE.stop, 2):
-        try:
-            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
-                return port
-        except OSError:
-            continue
-    raise OSError(f"no free port from {first_port}")
 
 
 @dataclass
@@ -82,11 +68,10 @@ class Cluster:
         self._directory = directory
         self.file = directory / "cluster.yaml"
         self.nodes: list[Node] = []
-        port = random.choice(PORT_RANGE[:-500])
+        ports = reserve_port_pairs(sum(layout.node_counts.values()))
         for role, count in layout.node_counts.items():
             for index in range(count):
-                port = find_free_port(port + 2)
-                self.nodes.append(Node(f"{role}-{index + 1}", role, f"zone-{index % 3 + 1}", port))
+                self.nodes.append(Node(f"{role}-{index + 1}", role, f"zone-{index % 3 + 1}", ports.pop(0)))
         entries = [
             {"id": index + 1, "name": node.name, "zone": node.zone, "port": node.port, "roles": node.role.split("-")}
             for index, node in enumerate(self.nodes)
