@@ -225,6 +225,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A restarted import skipped records](bug-kafka-import-start.md)
 - [One `produce` command stopped an import for good](bug-kafka-producer-names.md)
 - [A restarted import skipped records that Kafka had replaced](bug-kafka-replaced-records-restart.md)
+- [A restarted import left the last windows open](bug-kafka-restart-forgets-event-time.md)
 - [Imports with different share counts that started at once wrote dead letters twice](bug-kafka-simultaneous-shares.md)
 - [Restarted Kafka connectors read stale positions](bug-kafka-stale-positions.md)
 - [Two Kafka connectors shared a transactional id](bug-kafka-transactional-id.md)

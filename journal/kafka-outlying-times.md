@@ -50,4 +50,4 @@ markers and aborted records, so the import fetches the raw batches at each gap a
 - `max.poll.records=100000` let a compressed backlog exhaust a heap of 256 MiB. A round now joins small polls up to 16 MiB. The effect on throughput was not measured.
 
 An independent, model-run test found that a restart forgot an unconfirmed jump, so the windows before a partition's last record stayed open. The
-committed offset's label now holds it. Committing the offset before that record instead was rejected: dead letters after it would be written twice.
+committed offset's label now holds it, and [the rest of the rule's state](bug-kafka-restart-forgets-event-time.md). Committing the offset before that record instead was rejected: dead letters after it would be written twice.

@@ -27,9 +27,9 @@ public final class ConfirmedEventTime {
   private static final long NO_ARRIVAL = Long.MIN_VALUE;
 
   private final FutureTimes futureTimes = new FutureTimes();
-  private final FeedHistory history;
   private final long latenessMillis;
   private final int minFirstVoteCount;
+  private FeedHistory history;
   private OutlierFilter filter;
 
   /** The time since which all events were at most the lateness behind the clock, or CLOSED. */
@@ -53,6 +53,10 @@ public final class ConfirmedEventTime {
     latenessMillis = lateness.toMillis();
     filter = new OutlierFilter(latenessMillis);
     history = new FeedHistory(sealedTime != SealMap.OPEN);
+    confirmSealedTime(sealedTime);
+  }
+
+  private void confirmSealedTime(long sealedTime) {
     if (sealedTime != SealMap.OPEN) {
       filter.confirmTime(Math.min(sealedTime, Long.MAX_VALUE - latenessMillis) + latenessMillis);
     }
@@ -79,14 +83,26 @@ public final class ConfirmedEventTime {
     }
   }
 
-  /** Returns the time of the last event if that is a jump, and otherwise {@link SealMap#OPEN}. */
-  public long getJumpTime() {
-    return filter.getJumpTime();
+  public EventTimeSnapshot createSnapshot() {
+    return new EventTimeSnapshot(
+        subtractLateness(filter.getConfirmedTime()),
+        history.hasEarlierSession(),
+        history.getEventCount(),
+        history.getFirstTimes(),
+        filter.getVoteCount(),
+        filter.compressVote());
   }
 
-  /** Continues after an event for which {@link #getJumpTime} has returned {@code time}. */
-  public void restoreJumpTime(long time, long nowMillis) {
-    filter.addTime(time, nowMillis);
+  /** Continues after the events of {@code snapshot}, whose vote's timeout starts anew. */
+  public void restoreSnapshot(EventTimeSnapshot snapshot, long nowMillis) {
+    assert history.getEventCount() == 0 : "a snapshot must precede all events";
+    if (snapshot.eventCount() > 0) {
+      history = new FeedHistory(snapshot);
+    }
+    confirmSealedTime(snapshot.sealTime());
+    for (long time : snapshot.expandVote()) {
+      filter.addTime(time, nowMillis);
+    }
   }
 
   /** Returns whether the {@link #VOTE_TIMEOUT} has advanced the time. */

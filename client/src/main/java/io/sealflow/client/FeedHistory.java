@@ -2,12 +2,15 @@ package io.sealflow.client;
 
 import io.sealflow.protocol.seal.SealMap;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * How far the event time of a producer has advanced for each event. A pause after a jump says
  * nothing about the jump, so this history decides whether it counts. Not thread-safe.
  */
 final class FeedHistory {
+  static final int FIRST_TIME_COUNT = 3;
+
   /** From this size on, the gaps within a vote show how sparse the feed has become. */
   private static final int MIN_GAP_SAMPLE_COUNT = 64;
 
@@ -17,13 +20,31 @@ final class FeedHistory {
   private final boolean hasEarlierSession;
 
   /** Their median is the start of the feed, even if one is an outlier. */
-  private final long[] firstTimes = new long[3];
+  private final long[] firstTimes = new long[FIRST_TIME_COUNT];
 
   private long eventCount;
 
   /** {@code hasEarlierSession} says whether an unknown number of events has led to a seal. */
   FeedHistory(boolean hasEarlierSession) {
     this.hasEarlierSession = hasEarlierSession;
+  }
+
+  FeedHistory(EventTimeSnapshot snapshot) {
+    this(snapshot.hasEarlierSession());
+    snapshot.firstTimes().forEach(this::addEvent);
+    eventCount = snapshot.eventCount();
+  }
+
+  boolean hasEarlierSession() {
+    return hasEarlierSession;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  List<Long> getFirstTimes() {
+    return Arrays.stream(firstTimes).limit(eventCount).boxed().toList();
   }
 
   void addEvent(long time) {

@@ -2,6 +2,7 @@ package io.sealflow.client;
 
 import io.sealflow.protocol.seal.SealMap;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The highest event time of a producer, apart from outliers. A time that exceeds it by more than
@@ -96,6 +97,10 @@ public final class OutlierFilter {
 
   int getVoteCount() {
     return voteCount;
+  }
+
+  List<Long> compressVote() {
+    return EventTimeSnapshot.compressVote(times, voteCount);
   }
 
   /** Requires a vote in progress. */

@@ -176,11 +176,85 @@ class ConfirmedEventTimeTest {
   @Test
   void outlierThatOutlivesARestartDoesNotCountAfterAPause() {
     eventTime = createEventTime(LATENESS_MILLIS, START_MILLIS);
-    eventTime.restoreJumpTime(nowMillis, nowMillis);
+    eventTime.restoreSnapshot(EventTimeSnapshot.ofJump(nowMillis), nowMillis);
 
     pauseFor(600_000);
 
     assertThat(sealedTime).isEqualTo(START_MILLIS);
+  }
+
+  /** Draws the gaps of the feed, its length, and restarts, of which the last is near its end. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void backlogCountsWholeAcrossRestarts(int seed) {
+    Random random = new Random(seed);
+    nowMillis += 10_000 * HOUR_MILLIS;
+    long gapMillis = List.of(1_000L, 4_000L, 6_000L, HOUR_MILLIS).get(seed % 4);
+    int burstSize = seed % 4 < 2 ? 1 + random.nextInt(20) : 1;
+    int eventCount = 200 + random.nextInt(8_000);
+    int lastRestartIndex = eventCount - 1 - random.nextInt(random.nextBoolean() ? 2 : 64);
+    long time = 0;
+    for (int index = 0; index < eventCount; index++) {
+      time = START_MILLIS + gapMillis * (index / burstSize) + index % burstSize;
+      addEvent(time);
+      if (index == lastRestartIndex || random.nextInt(2_000) == 0) {
+        restartProducer(LATENESS_MILLIS);
+      }
+    }
+
+    pauseFor(ConfirmedEventTime.VOTE_TIMEOUT.toMillis());
+
+    assertThat(sealedTime).isEqualTo(time - LATENESS_MILLIS);
+  }
+
+  /** Draws the size and the times of the burst, and restarts and pauses within and after it. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void outliersMakeNoSuccessorLateAcrossRestarts(int seed) {
+    Random random = new Random(seed);
+    int burstIndex = 2_500 + random.nextInt(500);
+    int outlierCount =
+        1 + random.nextInt(seed % 2 == 0 ? 10 : OutlierFilter.MAX_VOTE_COUNT / 2 - 1);
+    long time = START_MILLIS;
+    for (int index = 0; index < 8_000; index++) {
+      if (index >= burstIndex && index < burstIndex + outlierCount) {
+        addEvent(time + 24 * HOUR_MILLIS + (seed % 3 == 0 ? random.nextLong(HOUR_MILLIS) : 0));
+      } else {
+        time += 10;
+        assertThat(sealedTime).as("the seal before event %d", index).isLessThanOrEqualTo(time);
+        addEvent(time);
+      }
+      if (index == burstIndex + outlierCount - 1 || random.nextInt(500) == 0) {
+        restartProducer(LATENESS_MILLIS);
+        pauseFor(random.nextInt(10_000));
+      }
+    }
+    pauseFor(0);
+
+    assertThat(sealedTime).isEqualTo(time - LATENESS_MILLIS);
+  }
+
+  @Test
+  void restartsWithOtherLatenessesMoveNoSeal() {
+    long lastTime = addOrderedEvents(100, 1_000);
+
+    for (long latenessMillis : new long[] {HOUR_MILLIS, 0, LATENESS_MILLIS}) {
+      restartProducer(latenessMillis);
+      pauseFor(60_000);
+      assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+    }
+  }
+
+  /** The cluster keeps the seal rounded down to a window, and the snapshot is stored as text. */
+  private void restartProducer(long latenessMillis) {
+    sealedTime = Math.max(sealedTime, eventTime.computeSealTime(nowMillis));
+    EventTimeSnapshot snapshot = eventTime.createSnapshot();
+    String text = snapshot.formatText();
+    assertThat(text).hasSizeLessThan(300);
+    assertThat(EventTimeSnapshot.parseText(text)).isEqualTo(snapshot);
+    long windowStart = sealedTime == SealMap.OPEN ? sealedTime : sealedTime / 60_000 * 60_000;
+    eventTime = createEventTime(latenessMillis, windowStart);
+    eventTime.restoreSnapshot(EventTimeSnapshot.parseText(text), nowMillis);
   }
 
   private static ConfirmedEventTime createEventTime(long latenessMillis, long sealedTime) {

@@ -360,7 +360,7 @@ public final class KafkaImporter {
                             target.getPosition(),
                             getSource(),
                             target.getLastSavedSequence(),
-                            target.getJumpTime(),
+                            target.getEventTime(),
                             share))));
     writer.beginTransaction();
     // Several imports may share the topic of the dead letters.

@@ -1,7 +1,7 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.client.EventTimeSnapshot;
 import io.sealflow.protocol.log.ProducerState;
-import io.sealflow.protocol.seal.SealMap;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,32 +14,45 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param source that of the import; empty also if an earlier release has set the offset
  * @param lastSequence the producer's last sequence number before the offset; {@link
  *     ProducerState#NO_SEQUENCE} also if such a program or an earlier release has set it
- * @param jumpTime the unconfirmed jump in event time before the offset, or {@link SealMap#OPEN}
+ * @param eventTime that of the records before the offset; release 0.4.0 stored only their last jump
  * @param share that of the import; {@link PartitionShare#ALL} also if such a program has set it
  */
 record OffsetLabel(
-    String topicId, String source, long lastSequence, long jumpTime, PartitionShare share) {
+    String topicId,
+    String source,
+    long lastSequence,
+    EventTimeSnapshot eventTime,
+    PartitionShare share) {
   /** A topic id is 128 bits in Base64, so its last character holds only two bits. */
   private static final Pattern FORMAT =
       Pattern.compile(
           "(?:"
               + RepeatedOffsets.PREFIX_FORMAT
-              + ")?(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18})(?:@(?<jump>-?\\d{1,19}))?(?:#(?<share>\\d+/\\d+))?)?");
+              + ")?(?<topicId>[\\w-]{21}[AQgw])(?:/(?<source>[^:]+))?(?::(?<sequence>-1|\\d{1,18})(?:@(?<jump>-?\\d{1,19})|~(?<eventTime>[-,\\w]+))?(?:#(?<share>\\d+/\\d+))?)?");
 
   static OffsetLabel parse(OffsetAndMetadata committed) {
     Matcher label = FORMAT.matcher(committed.metadata());
     if (!label.matches()) {
-      return new OffsetLabel("", "", ProducerState.NO_SEQUENCE, SealMap.OPEN, PartitionShare.ALL);
+      return new OffsetLabel(
+          "", "", ProducerState.NO_SEQUENCE, EventTimeSnapshot.NONE, PartitionShare.ALL);
     }
     String sequence = label.group("sequence");
-    String jump = label.group("jump");
     String share = label.group("share");
     return new OffsetLabel(
         label.group("topicId"),
         Objects.requireNonNullElse(label.group("source"), ""),
         sequence == null ? ProducerState.NO_SEQUENCE : Long.parseLong(sequence),
-        jump == null ? SealMap.OPEN : Long.parseLong(jump),
+        parseEventTime(label),
         share == null ? PartitionShare.ALL : PartitionShare.parse(share));
+  }
+
+  private static EventTimeSnapshot parseEventTime(Matcher label) {
+    String jump = label.group("jump");
+    if (jump != null) {
+      return EventTimeSnapshot.ofJump(Long.parseLong(jump));
+    }
+    String text = label.group("eventTime");
+    return text == null ? EventTimeSnapshot.NONE : EventTimeSnapshot.parseText(text);
   }
 
   /** Returns whether another program or an earlier release has set {@code committed}. */
@@ -61,7 +74,7 @@ record OffsetLabel(
             + source
             + ":"
             + lastSequence
-            + (jumpTime == SealMap.OPEN ? "" : "@" + jumpTime)
+            + (eventTime.equals(EventTimeSnapshot.NONE) ? "" : "~" + eventTime.formatText())
             + share.formatSuffix());
   }
 }

@@ -3,6 +3,7 @@ package io.sealflow.gateway.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealflow.client.ConfirmedEventTime;
+import io.sealflow.client.EventTimeSnapshot;
 import io.sealflow.client.Producer;
 import io.sealflow.gateway.RecordSender;
 import io.sealflow.gateway.format.ParsedRows.Rejection;
@@ -10,7 +11,6 @@ import io.sealflow.gateway.format.RecordInput;
 import io.sealflow.gateway.registry.TopicValueParser;
 import io.sealflow.gateway.registry.ValueFormat;
 import io.sealflow.protocol.log.ProducerState;
-import io.sealflow.protocol.seal.SealMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,8 +85,8 @@ final class PartitionImport {
   /** The position after the records that have their outcome. */
   private OffsetAndMetadata position;
 
-  /** The unconfirmed jump in event time at {@link #position}. */
-  private long jumpTime;
+  /** The state of the {@link #sealer} at {@link #position}. */
+  private EventTimeSnapshot eventTime;
 
   /** Completes when the outstanding slice has its outcomes; null if there is no such slice. */
   private @Nullable CompletableFuture<Void> sliceResult;
@@ -110,9 +110,9 @@ final class PartitionImport {
     end = start;
     position = start;
     nextRowOffset = Math.min(start.offset(), producer.getLastSavedSequence() + 1);
-    jumpTime = OffsetLabel.parse(start).jumpTime();
+    eventTime = OffsetLabel.parse(start).eventTime();
     if (sealer != null) {
-      sealer.restoreJumpTime(jumpTime);
+      sealer.restoreSnapshot(eventTime);
       sealer.setWriteTimes(this::getWriteTime);
     }
     this.deadLetterTopic = deadLetterTopic;
@@ -224,8 +224,8 @@ final class PartitionImport {
     return repeatedOffsets;
   }
 
-  long getJumpTime() {
-    return jumpTime;
+  EventTimeSnapshot getEventTime() {
+    return eventTime;
   }
 
   long getLastSavedSequence() {
@@ -360,7 +360,7 @@ final class PartitionImport {
     sender.collectOutcomes();
     sliceResult = null;
     position = getSentPosition();
-    jumpTime = sealer == null ? SealMap.OPEN : sealer.getJumpTime();
+    eventTime = sealer == null ? EventTimeSnapshot.NONE : sealer.createSnapshot();
     sliceDeadLetters.forEach(deadLetters);
     sliceDeadLetters.clear();
     finishedCount += sliceRecordCount;

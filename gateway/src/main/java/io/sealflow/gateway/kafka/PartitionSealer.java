@@ -1,6 +1,7 @@
 package io.sealflow.gateway.kafka;
 
 import io.sealflow.client.ConfirmedEventTime;
+import io.sealflow.client.EventTimeSnapshot;
 import io.sealflow.client.Producer;
 import io.sealflow.client.SendResult;
 import io.sealflow.gateway.RecordSender;
@@ -81,13 +82,13 @@ final class PartitionSealer implements RecordSender.BatchSender {
     return tracking.thenCompose(_ -> advanceSeal(replayTimes.getMaxSealTime(nextOffset)));
   }
 
-  long getJumpTime() {
-    return eventTime.getJumpTime();
+  EventTimeSnapshot createSnapshot() {
+    return eventTime.createSnapshot();
   }
 
-  /** Continues the unconfirmed jump of an earlier process, whose timeout starts anew. */
-  void restoreJumpTime(long time) {
-    eventTime.restoreJumpTime(time, clock.millis());
+  /** Continues with the event time of an earlier process. */
+  void restoreSnapshot(EventTimeSnapshot snapshot) {
+    eventTime.restoreSnapshot(snapshot, clock.millis());
   }
 
   /** Returns whether the timeout has confirmed a jump, so that the partition must seal again. */

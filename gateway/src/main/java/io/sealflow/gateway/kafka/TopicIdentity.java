@@ -1,5 +1,6 @@
 package io.sealflow.gateway.kafka;
 
+import io.sealflow.client.EventTimeSnapshot;
 import io.sealflow.protocol.metadata.ProducerInputs.ExternalInput;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -57,13 +58,13 @@ final class TopicIdentity {
       OffsetAndMetadata position,
       String source,
       long lastSavedSequence,
-      long jumpTime,
+      EventTimeSnapshot eventTime,
       PartitionShare share) {
     return new OffsetLabel(
             id.toString(),
             source,
             Math.min(lastSavedSequence, position.offset() - 1),
-            jumpTime,
+            eventTime,
             share)
         .attachTo(position);
   }

@@ -168,7 +168,7 @@ class ImportSchedulerTest {
     importEvent(createScheduler(Map.of(LAGGING, first)), 200);
     start =
         new OffsetLabel(
-                new Uuid(1, 1).toString(), "events", 0, first.getJumpTime(), PartitionShare.ALL)
+                new Uuid(1, 1).toString(), "events", 0, first.getEventTime(), PartitionShare.ALL)
             .attachTo(first.getPosition());
     ImportScheduler restarted =
         new ImportScheduler(reader, Map.of(LAGGING, createImport(done, done)));

@@ -2,7 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.client.EventTimeSnapshot;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,7 +15,7 @@ class OffsetLabelTest {
   void foreignMetadataIsNoLabel(String metadata) {
     OffsetAndMetadata committed = new OffsetAndMetadata(7, metadata);
     assertThat(OffsetLabel.parse(committed))
-        .isEqualTo(new OffsetLabel("", "", -1, SealMap.OPEN, PartitionShare.ALL));
+        .isEqualTo(new OffsetLabel("", "", -1, EventTimeSnapshot.NONE, PartitionShare.ALL));
     assertThat(OffsetLabel.lacksSequence(committed)).isTrue();
   }
 
@@ -28,12 +28,21 @@ class OffsetLabelTest {
             topicId,
             "cards",
             sequence,
-            sequence == 0 ? SealMap.OPEN : sequence,
+            sequence == 0 ? EventTimeSnapshot.NONE : EventTimeSnapshot.ofJump(sequence),
             sequence < 0 ? PartitionShare.ALL : new PartitionShare(2, 12));
     OffsetAndMetadata committed = label.attachTo(new OffsetAndMetadata(7));
     assertThat(OffsetLabel.parse(committed)).isEqualTo(label);
     assertThat(OffsetLabel.lacksSequence(committed)).isFalse();
     assertThat(OffsetLabel.parse(new OffsetAndMetadata(7, topicId)))
-        .isEqualTo(new OffsetLabel(topicId, "", -1, SealMap.OPEN, PartitionShare.ALL));
+        .isEqualTo(new OffsetLabel(topicId, "", -1, EventTimeSnapshot.NONE, PartitionShare.ALL));
+    assertThat(
+            OffsetLabel.parse(new OffsetAndMetadata(7, topicId + "/cards:6@" + sequence + "#2/12")))
+        .isEqualTo(
+            new OffsetLabel(
+                topicId,
+                "cards",
+                6,
+                EventTimeSnapshot.ofJump(sequence),
+                new PartitionShare(2, 12)));
   }
 }

@@ -2,7 +2,7 @@ package io.sealflow.gateway.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealflow.protocol.seal.SealMap;
+import io.sealflow.client.EventTimeSnapshot;
 import java.util.Arrays;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class RepeatedOffsetsTest {
   private static final byte[] VALUE = {1, 2};
   private static final OffsetLabel LABEL =
-      new OffsetLabel(new Uuid(1, 1).toString(), "cards", 2, SealMap.OPEN, PartitionShare.ALL);
+      new OffsetLabel(
+          new Uuid(1, 1).toString(), "cards", 2, EventTimeSnapshot.NONE, PartitionShare.ALL);
 
   @Test
   void endOfAnEarlierReleasesRecordsOutlivesRestartsUntilItIsPassed() {

@@ -1,0 +1,37 @@
+# A restarted import left the last windows open
+
+Found by CI. `KafkaTest.killsUnderLoadNeitherLoseNorDuplicateRecordsOrDeadLetters` got 179 windows and then none for three minutes.
+It had passed in every run on a loaded machine. On an idle one it failed three times of three: of about 410 windows, 137 to 142 had closed, and the last import had 3 to 6 rounds left to read.
+Under load it passed nine times of nine, because the last import then had a backlog.
+
+## Cause
+
+Of the [outlier rule's](kafka-outlying-times.md) state, an offset's label held only the time of the last jump. A restart lost three facts:
+
+| Fact | Consequence |
+|---|---|
+| The confirmed time. The cluster has only the seal, which is rounded down to a window | The next ordinary record looked like a jump, and started a vote of 4,096 events in a feed without any gap |
+| The events of the unfinished vote | Each kill discarded up to 4,096 votes, so the seal fell further behind with each restart |
+| The feed's gaps | Nothing explained the distance from the seal to the restored jump |
+
+In 0.4.0 any restored jump counted after 30 s, which hid this. Since [a pause ends a vote only if the jump fits the feed](bug-outliers-at-start-and-before-pause.md), the windows stayed open for as long as the jump was wide: 260 s in the test, and hours for a sparse topic.
+That entry had met this test once already, and repaired only the estimate of the gaps, which needs 64 new events.
+
+## Fix
+
+The label holds an `EventTimeSnapshot` with all three.
+
+| Option | Result |
+|---|---|
+| Let a restored jump count after 30 s again | An outlier before a restart would make its successors late |
+| Store only the confirmed time | Enough for the test, but a sparse feed is always in a vote |
+| Read the vote's records again from Kafka | Exact, but needs their outcomes, and the records may be deleted. It does not restore the gaps |
+| Store the whole vote | 4,096 times exceed Kafka's 4 KiB of metadata, and all partitions' offsets must fit one batch of 1 MiB |
+| Store the median of each block of the vote | A block would give an outlier votes that it did not have |
+| **Store the minimum of each block, with blocks that shrink towards the end** | Chosen. No restored time exceeds its original, the last four are exact, and there are at most 22 |
+
+Only the last was built. The snapshot holds the confirmed time minus the lateness. With the confirmed time itself, one run with a larger `--max-lateness` would raise it, and the next run would seal beyond all events.
+
+**Cost.** A label grows by about 30 bytes, and by up to 300 during a vote. An offset that an operator or 0.4.0 has set has no history, and neither has a new session of a Java producer, whose `close` ends its votes.
+
+**Tests.** `ConfirmedEventTimeTest.backlogCountsWholeAcrossRestarts` and `outliersMakeNoSuccessorLateAcrossRestarts`, and on real processes `KafkaImportSealTest`, which does not depend on the machine's speed.
