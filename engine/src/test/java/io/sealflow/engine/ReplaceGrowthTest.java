@@ -48,6 +48,34 @@ class ReplaceGrowthTest {
         .allMatch(row -> row.contains("RECORD_TOO_LARGE"));
   }
 
+  @Test
+  void shortReplacementsAreLimitedInNestedCallsAndConsecutiveComponents() throws IOException {
+    PipelineFixture fixture =
+        PipelineFixture.load(
+            """
+            pipeline: messages
+            sources:
+              events: {fields: {body: string}, seal: []}
+            components:
+              nested:
+                {type: map, input: events,
+                 select: {size: "length(replace(replace(body, 'a', 'aaaa'), 'a', 'aaaa'))"}}
+              first: {type: map, input: events, select: {text: "replace(body, 'a', 'aaaa')"}}
+              second: {type: map, input: first, select: {size: "length(replace(text, 'a', 'aaaa'))"}}
+            sinks: [nested, second]
+            """,
+            RuleVersion.CURRENT);
+
+    fixture.appendRows("events", List.of("a".repeat(600_000)), List.of("a"));
+    fixture.pipeline.finish();
+
+    assertThat(fixture.pipeline.getRows("nested")).containsExactly(List.of(16L));
+    assertThat(fixture.pipeline.getRows("second")).containsExactly(List.of(16L));
+    assertThat(fixture.pipeline.getRows("errors"))
+        .hasSize(2)
+        .allMatch(row -> row.contains("RECORD_TOO_LARGE"));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"V2", "V3", "V4"})
   void deployedComponentsKeepTheirStateAndResults(RuleVersion rules) throws IOException {

@@ -33,6 +33,11 @@ public final class ArrayArena {
   private final long[] constantUseTimes = new long[CACHED_CONSTANT_COUNT];
   private long constantUseCount;
 
+  /** 0 if computed strings are not counted. */
+  private long characterLimit;
+
+  private long characterCount;
+
   public ArrayArena() {
     this(getCapacity(SIZE_CLASS_COUNT - 1));
   }
@@ -91,8 +96,32 @@ public final class ArrayArena {
     return oldest;
   }
 
+  /** Sets the positive limit of {@link #countString}. Not for {@link #HEAP}. */
+  public void setCharacterLimit(long limit) {
+    characterLimit = limit;
+  }
+
+  /**
+   * Counts a string that was computed for the batch, if this arena has a limit.
+   *
+   * @throws CharacterLimitException if the strings since the last {@link #reset} exceed the limit
+   */
+  public void countString(String text) {
+    if (characterLimit > 0) {
+      characterCount += text.length();
+      if (characterCount > characterLimit) {
+        throw new CharacterLimitException(characterLimit);
+      }
+    }
+  }
+
+  public long getCharacterCount() {
+    return characterCount;
+  }
+
   /** Makes all allocated arrays available again. */
   public void reset() {
+    characterCount = 0;
     longs.reset();
     ints.reset();
   }

@@ -31,13 +31,19 @@ final class AdaptiveCombiner {
       batchesUntilProbe--;
       return null;
     }
+    Batch partials = combineRows(records);
+    if (partials != null && partials.rowCount() > records.getRowCount() / MIN_ROWS_PER_PARTIAL) {
+      batchesUntilProbe = BATCHES_BETWEEN_PROBES;
+    }
+    return partials;
+  }
+
+  /** Returns the partial results however many they are, or null if there can be none. */
+  @Nullable Batch combineRows(Rows records) {
     if (!combiner.canCombine(records)) {
       return null;
     }
     Batch partials = combiner.combine(records);
-    if (partials.rowCount() > records.getRowCount() / MIN_ROWS_PER_PARTIAL) {
-      batchesUntilProbe = BATCHES_BETWEEN_PROBES;
-    }
     return partials.columns().size() == recordColumnCount
         ? Batches.appendColumn(partials, new long[partials.rowCount()])
         : partials;

@@ -24,10 +24,12 @@ record FeedRows(
     @Nullable Supplier<int[]> storedIndexes) {
   private static final byte[] NO_BATCH = {};
 
-  static FeedRows divide(
-      Rows rows, int[] shardColumns, int shardCount, @Nullable Supplier<int[]> storedIndexes) {
+  static FeedRows divide(FeedProgram.Output output, int shardCount) {
+    Rows rows = output.rows();
+    int[] shardColumns = output.shardColumns();
+    Supplier<int[]> storedIndexes = output.storedIndexes();
     int rowCount = rows.getRowCount();
-    if (shardCount == 1 || rowCount == 0) {
+    if (shardColumns == null || shardCount == 1 || rowCount == 0) {
       return new FeedRows(rows, null, null, storedIndexes);
     }
     Sharding.Assignment assignment =

@@ -3,6 +3,8 @@ package io.sealflow.engine.feed;
 import io.sealflow.api.FieldType;
 import io.sealflow.api.Schema;
 import io.sealflow.engine.batch.Batches;
+import io.sealflow.engine.feed.FeedProgram.Combining;
+import io.sealflow.engine.feed.FeedProgram.Output;
 import io.sealflow.model.Component;
 import io.sealflow.operators.Combiner;
 import io.sealflow.operators.RecordVersions;
@@ -17,6 +19,7 @@ import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchDecoder;
 import io.sealflow.protocol.batch.BatchEncoder;
+import io.sealflow.protocol.batch.CharacterLimitException;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.engine.FeedEvaluator;
@@ -30,19 +33,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the feeds of one origin: inline components, then pruning, combining and sharding. */
 public final class OriginEvaluator implements FeedEvaluator {
-  /** Computes the rows of one feed. */
-  private interface FeedProgram {
-    FeedRows evaluate(InlineProgram.Evaluation streams, int shardCount, boolean mayCombine);
-  }
+  /** A node evaluates three spans at a time, and a character may take two bytes. */
+  private static final long MAX_COMPUTED_CHARACTERS =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** A stage has two shard counts while it is being resharded. */
   private record Division(int feed, int shardCount) {}
 
   private final Plan plan;
   private final InlineProgram program;
+  private final SlicedEvaluator slicedEvaluator;
   private final int columnCount;
   private final Schema stored;
   private final boolean isSource;
@@ -57,6 +61,11 @@ public final class OriginEvaluator implements FeedEvaluator {
   private final BatchEncoder encoder = new BatchEncoder(0);
 
   public OriginEvaluator(Plan plan, LogGroup origin) {
+    this(plan, origin, MAX_COMPUTED_CHARACTERS);
+  }
+
+  /** Rows whose computed strings exceed {@code characterLimit} are evaluated in slices. */
+  public OriginEvaluator(Plan plan, LogGroup origin, long characterLimit) {
     this.plan = plan;
     Topology topology = plan.topology();
     isSource = origin.kind() == LogGroup.Kind.SOURCE;
@@ -66,6 +75,8 @@ public final class OriginEvaluator implements FeedEvaluator {
     stored =
         isSource ? topology.sources().get(index).schema() : topology.outputs().get(index).schema();
     program = new InlineProgram(plan.graph(), name);
+    slicedEvaluator = new SlicedEvaluator(program, characterLimit);
+    arena.setCharacterLimit(characterLimit);
     Schema schema = isSource ? stored : program.getOriginSchema();
     columnCount = schema.size();
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
@@ -94,10 +105,8 @@ public final class OriginEvaluator implements FeedEvaluator {
             stage);
       }
       case Shuffle.Errors _ ->
-          (streams, shardCount, _) -> {
-            int[] columns = Batches.getRange(0, ErrorSink.SCHEMA.size());
-            return FeedRows.divide(getErrors(streams), columns, shardCount, null);
-          };
+          (streams, _) ->
+              new Output(getErrors(streams), Batches.getRange(0, ErrorSink.SCHEMA.size()), null);
     };
   }
 
@@ -123,14 +132,13 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream().mapToInt(records.fields()::indexOf).toArray();
     // An inheriting shard reads only the log of its upstream shard, and takes all of its rows.
     boolean isUndivided = stage.mode() == Stage.Mode.INHERITED_ORDER || records.isBroadcast();
-    return (streams, shardCount, _) -> {
+    return (streams, _) -> {
       Rows rows = streams.getVersionedRows(records.stream()).project(columns);
-      return FeedRows.divide(
+      return new Output(
           records.subsets().isEmpty()
               ? rows
               : rows.appendColumn(() -> createMask(streams, records)),
-          shardColumns,
-          isUndivided ? 1 : shardCount,
+          isUndivided ? null : shardColumns,
           () -> streams.getStoredIndexes(records.stream()));
     };
   }
@@ -145,11 +153,16 @@ public final class OriginEvaluator implements FeedEvaluator {
         records.shardFields().stream()
             .mapToInt(combiner.getPartialSchema()::requireIndex)
             .toArray();
-    return (streams, shardCount, mayCombine) -> {
-      Batch combined = mayCombine ? adaptive.tryCombine(streams.getRows(records.stream())) : null;
+    return (streams, combining) -> {
+      Batch combined =
+          switch (combining) {
+            case NEVER -> null;
+            case WHILE_EFFECTIVE -> adaptive.tryCombine(streams.getRows(records.stream()));
+            case WHENEVER_POSSIBLE -> adaptive.combineRows(streams.getRows(records.stream()));
+          };
       return combined == null
-          ? uncombined.evaluate(streams, shardCount, false)
-          : FeedRows.divide(Rows.of(combined), shardColumns, shardCount, null);
+          ? uncombined.evaluate(streams, Combining.NEVER)
+          : new Output(Rows.of(combined), shardColumns, null);
     };
   }
 
@@ -196,20 +209,52 @@ public final class OriginEvaluator implements FeedEvaluator {
     Batch input =
         BatchDecoder.decodeAll(
             batches.stream().map(this::appendNullColumns).toList(), decodedColumns, arena);
-    InlineProgram.Evaluation streams =
-        program.evaluate(Rows.of(input, requiredColumns, columnCount, arena));
-    Map<Division, FeedRows> results = new HashMap<>();
-    return (feed, shard, shardCount) -> {
+    return new SpanEvaluation(Rows.of(input, requiredColumns, columnCount, arena), mayCombine);
+  }
+
+  /** Evaluates all rows together, until their computed strings exceed the limit of the arena. */
+  private final class SpanEvaluation implements Evaluation {
+    private final Rows input;
+    private final boolean mayCombine;
+    private final Map<Division, FeedRows> results = new HashMap<>();
+
+    /** Null once the limit has been exceeded. */
+    private InlineProgram.@Nullable Evaluation streams;
+
+    SpanEvaluation(Rows input, boolean mayCombine) {
+      this.input = input;
+      this.mayCombine = mayCombine;
+      streams = program.evaluate(input);
+    }
+
+    @Override
+    public ShardRows getRows(int feed, int shard, int shardCount) {
       int count =
           shardCount == PLANNED_SHARD_COUNT
               ? plan.topology().stages().get(plan.topology().feeds().get(feed).stage()).shardCount()
               : shardCount;
-      return results
-          .computeIfAbsent(
-              new Division(feed, count),
-              _ -> Objects.requireNonNull(feeds.get(feed)).evaluate(streams, count, mayCombine))
-          .encodeShard(shard, encoder);
-    };
+      Division division = new Division(feed, count);
+      try {
+        return encodeShard(division, shard);
+      } catch (CharacterLimitException _) {
+        streams = null;
+        results.clear();
+        return encodeShard(division, shard);
+      }
+    }
+
+    private ShardRows encodeShard(Division division, int shard) {
+      return results.computeIfAbsent(division, this::divideFeed).encodeShard(shard, encoder);
+    }
+
+    private FeedRows divideFeed(Division division) {
+      FeedProgram feed = Objects.requireNonNull(feeds.get(division.feed()));
+      return FeedRows.divide(
+          streams == null
+              ? slicedEvaluator.evaluateFeed(feed, input, mayCombine)
+              : feed.evaluate(streams, mayCombine ? Combining.WHILE_EFFECTIVE : Combining.NEVER),
+          division.shardCount());
+    }
   }
 
   /** Replicas accept a producer's batch that lacks the last fields if those are optional. */

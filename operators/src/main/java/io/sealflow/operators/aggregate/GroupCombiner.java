@@ -82,13 +82,17 @@ final class GroupCombiner implements Combiner {
     }
     Batch keys = gate.getKeys(0, rows).toBatch();
     PartitionTable table = hasConstantTimes(keys) ? singleWindowTable : generalTable;
-    Slots slots = table.findOrInsert(keys);
-    aggregates.addRows(slots, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
-    int[] firstRows = slots.findFirstRows(isSeen);
-    List<Column> columns = new ArrayList<>(keys.gather(firstRows, 0, firstRows.length).columns());
-    columns.addAll(aggregates.readPartials(slots.select(firstRows)));
-    table.clear();
-    return new Batch(firstRows.length, columns);
+    try {
+      Slots slots = table.findOrInsert(keys);
+      aggregates.addRows(slots, aggregates.evaluateArguments(rows, new Failures(rowCount)), false);
+      int[] firstRows = slots.findFirstRows(isSeen);
+      List<Column> columns = new ArrayList<>(keys.gather(firstRows, 0, firstRows.length).columns());
+      columns.addAll(aggregates.readPartials(slots.select(firstRows)));
+      return new Batch(firstRows.length, columns);
+    } finally {
+      // The combiner is used again after an argument has thrown a CharacterLimitException.
+      table.clear();
+    }
   }
 
   private boolean hasConstantTimes(Batch keys) {

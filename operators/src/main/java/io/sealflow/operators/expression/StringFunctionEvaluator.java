@@ -2,6 +2,7 @@ package io.sealflow.operators.expression;
 
 import io.sealflow.api.FieldType;
 import io.sealflow.operators.row.ErrorCode;
+import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,13 +38,13 @@ record StringFunctionEvaluator(
         variables.size() == 1
                 && variables.getFirst().type() == FieldType.STRING
                 && variables.getFirst().dictionary().length < rowCount
-            ? applyToDictionary(variables.getFirst(), rowCount)
-            : applyToRows(variables, rowCount);
+            ? applyToDictionary(variables.getFirst(), rowCount, scope.getArena())
+            : applyToRows(variables, rowCount, scope.getArena());
     failures.addAll(result.failures());
     return new ValueVector(result.column(), failures, null);
   }
 
-  private ValueVector applyToDictionary(Column column, int rowCount) {
+  private ValueVector applyToDictionary(Column column, int rowCount, ArrayArena arena) {
     int nullIndex = column.dictionary().length;
     boolean[] nulls = new boolean[nullIndex + 1];
     nulls[nullIndex] = true;
@@ -55,17 +56,20 @@ record StringFunctionEvaluator(
             column.dictionary());
     int[] indexes = new int[rowCount];
     Arrays.setAll(indexes, row -> column.isNull(row) ? nullIndex : (int) column.values()[row]);
-    return applyToRows(List.of(entries), column.nulls() == null ? nullIndex : nullIndex + 1)
+    return applyToRows(List.of(entries), column.nulls() == null ? nullIndex : nullIndex + 1, arena)
         .gather(indexes);
   }
 
-  private ValueVector applyToRows(List<Column> variables, int rowCount) {
+  private ValueVector applyToRows(List<Column> variables, int rowCount, ArrayArena arena) {
     VectorBuilder result = new VectorBuilder(type, rowCount);
     Object[] values = new Object[arguments.size()];
     for (int row = 0; row < rowCount; row++) {
       try {
-        result.setObject(
-            row, readArguments(variables, row, values) ? function.apply(values) : null);
+        Object value = readArguments(variables, row, values) ? function.apply(values) : null;
+        if (value instanceof String text) {
+          arena.countString(text);
+        }
+        result.setObject(row, value);
       } catch (IllegalArgumentException _) {
         result.getFailures().add(row, errorCode);
       }
