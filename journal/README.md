@@ -228,6 +228,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A restarted import left the last windows open](bug-kafka-restart-forgets-event-time.md)
 - [Imports with different share counts that started at once wrote dead letters twice](bug-kafka-simultaneous-shares.md)
 - [Restarted Kafka connectors read stale positions](bug-kafka-stale-positions.md)
+- [A steady partition never ended a vote by the clock](bug-kafka-steady-feed-never-ends-vote.md)
 - [Two Kafka connectors shared a transactional id](bug-kafka-transactional-id.md)
 - [A recreated topic was reported as a timeout](bug-recreated-topic-times-out.md)
 - [A refused Kafka import left members without a timeout](bug-refused-import-members.md)

@@ -76,8 +76,6 @@ final class ImportScheduler {
       PolledRecords.Partition taken = polled.takeRecords(partition);
       roundRecordCount += taken.records.size();
       target.setRecords(taken.records, taken.nextPosition);
-      target.sealIfIdle(
-          () -> reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE));
     }
     return roundRecordCount > 0;
   }
@@ -114,10 +112,24 @@ final class ImportScheduler {
               .sum());
       readAhead(ForkJoinPool.commonPool().submit(send), senders);
     }
+    collectOutcomes();
+    // A steady feed is at its end only between a slice and the next poll.
+    imports.forEach((partition, target) -> target.sealIfIdle(() -> readEndOffset(partition)));
+    collectOutcomes();
+    rewindBlockedPartitions();
+  }
+
+  private void collectOutcomes() throws InterruptedException, ExecutionException {
     for (PartitionImport target : imports.values()) {
       target.collectOutcomes();
     }
-    rewindBlockedPartitions();
+  }
+
+  /** Returns the highest offset, without a request, if {@code partition} has a known backlog. */
+  private long readEndOffset(TopicPartition partition) {
+    return polled.hasRecords(partition) || reader.currentLag(partition).orElse(0) > 0
+        ? Long.MAX_VALUE
+        : reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE);
   }
 
   /**

@@ -162,6 +162,22 @@ class ImportSchedulerTest {
     assertThat(sealedSeconds).containsExactly(95L, 195L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void jumpCountsAfterTheTimeoutIfEachPollHasRecordsAndNoneWaits(int waitingCount)
+      throws Exception {
+    ImportScheduler scheduler = createScheduler(Map.of(LAGGING, createImport(done, done)));
+    long timeoutSeconds = ConfirmedEventTime.VOTE_TIMEOUT.toSeconds();
+    for (int index = 0; index <= 100 + timeoutSeconds; index++) {
+      assertThat(sealedSeconds).allMatch(time -> time < 100);
+      clockSeconds++;
+      reader.updateEndOffsets(Map.of(LAGGING, nextOffset + 1 + waitingCount));
+      importEvent(scheduler, index < 100 ? index : 5_000 + index);
+    }
+
+    assertThat(sealedSeconds).endsWith(waitingCount == 0 ? 5_095 + timeoutSeconds : 94);
+  }
+
   @Test
   void unconfirmedJumpOutlivesARestart() throws Exception {
     PartitionImport first = createImport(done, done);
