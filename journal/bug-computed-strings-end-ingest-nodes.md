@@ -15,6 +15,9 @@
 **The first fix slowed producers.** An independent test put 100 KB into an unused column of a lookup table, and `produce` became seven times slower. The longest constant was charged to every string field,
 and the send window shrank with the entries. Lengths are now tracked by field, and the window keeps its rows.
 
-**Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings.
+**Limited entries still formed an unlimited span.** `SpanLimit` follows the recent spans. After 2,000 events that a filter dropped, it allowed 8,192 rows, and a map then added 100 KB to each of 5,000.
+On real processes with a backlog, two of three ingest nodes ran out of 1 GiB. Such a span is now [abandoned and read again](sliced-evaluation.md), and the same run delivers all records.
 
-**Tests.** `EntryRowLimitTest`, and `LargeEventTest.producerLimitsItsEntriesByTheComputedStrings`.
+**Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings. Both matter only for strings that a worker reads.
+
+**Tests.** `EntryRowLimitTest`, `LargeEventTest.producerLimitsItsEntriesByTheComputedStrings` and `SpanCacheTest.oversizedSpansAreReadAgainWithFewerEntries`.

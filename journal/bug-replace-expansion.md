@@ -19,6 +19,11 @@ Found by an independent model-run test.
 
 **Cost.** Such a call is evaluated even if nothing reads it, and the analysis treats it as able to fail.
 
-**Open.** Components that 0.4.0 deployed are not protected, nor are nested calls that each have a short literal. Nor does the limit help with many events of one entry. That needs an entry to be evaluated in slices, or a limit of its rows by their own strings.
+**Nested calls.** A literal of up to eight times the target's length was exempt, but such factors multiply, also across components. Every call that can lengthen its string is now checked.
+So `replace(s, '&', '&amp;')` has that cost too, in a newly deployed component.
 
-**Tests.** `ReplaceGrowthTest`, and the expected failure `expanding-events-end-ingest-nodes`.
+**Many events of one entry.** 2,000 events of 4 million computed characters each ended the nodes, although a filter dropped them all. They are now [evaluated in slices](sliced-evaluation.md).
+
+**Open.** One entry's strings that a worker reads still form one chunk. A call that 0.4.0 deployed cannot fail, so one event can still exhaust a heap with it.
+
+**Tests.** `ReplaceGrowthTest`, `SlicedEvaluationTest`, and the expected failure `expanded-records-end-ingest-nodes`.

@@ -1,6 +1,7 @@
 package io.sealflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.engine.feed.OriginEvaluator;
 import io.sealflow.plan.Plan;
@@ -11,6 +12,7 @@ import io.sealflow.protocol.batch.BatchBuilder;
 import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.engine.FeedEvaluator;
 import io.sealflow.protocol.engine.FeedEvaluator.ShardRows;
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import io.sealflow.protocol.id.LogGroup;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -105,6 +107,20 @@ class SlicedEvaluationTest {
   }
 
   @Test
+  void spanLimitRefusesOnlyLargeOutputOfSeveralEntries() {
+    Plan plan = createPlan("result: {type: filter, input: rendered, where: \"length(text) > 99\"}");
+    byte[] selected = createEntry(plan, 50, id -> List.of((long) id, "%".repeat(50), "ab"));
+    byte[] dropped = createEntry(plan, 50, id -> List.of((long) id, "%".repeat(49), "ab"));
+    FeedEvaluator evaluator = new OriginEvaluator(plan, SOURCE, 1000);
+    evaluator.enableSpanLimit();
+
+    assertThat(countRows(plan, evaluator.evaluate(List.of(selected)))).isEqualTo(50);
+    assertThat(countRows(plan, evaluator.evaluate(List.of(dropped, dropped)))).isZero();
+    assertThatThrownBy(() -> countRows(plan, evaluator.evaluate(List.of(dropped, selected))))
+        .isInstanceOf(SpanTooLargeException.class);
+  }
+
+  @Test
   void entryWhoseIntermediateStringsExceedTheHeapIsEvaluated() throws Exception {
     Process process =
         new ProcessBuilder(
@@ -139,6 +155,12 @@ class SlicedEvaluationTest {
                 .flatMap(List::stream)
                 .map(List::getFirst))
         .containsExactly(7L);
+  }
+
+  private static int countRows(Plan plan, FeedEvaluator.Evaluation evaluation) {
+    return Arrays.stream(findFeeds(plan))
+        .map(feed -> evaluation.getRows(feed, 0, 1).rowCount())
+        .sum();
   }
 
   private static Plan createPlan(String components) {

@@ -59,6 +59,7 @@ public final class OriginEvaluator implements FeedEvaluator {
 
   private final ArrayArena arena = new ArrayArena();
   private final BatchEncoder encoder = new BatchEncoder(0);
+  private boolean hasSpanLimit;
 
   public OriginEvaluator(Plan plan, LogGroup origin) {
     this(plan, origin, MAX_COMPUTED_CHARACTERS);
@@ -204,24 +205,34 @@ public final class OriginEvaluator implements FeedEvaluator {
     return startEvaluation(batches, false);
   }
 
+  @Override
+  public void enableSpanLimit() {
+    hasSpanLimit = true;
+  }
+
   private Evaluation startEvaluation(List<byte[]> batches, boolean mayCombine) {
     arena.reset();
     Batch input =
         BatchDecoder.decodeAll(
             batches.stream().map(this::appendNullColumns).toList(), decodedColumns, arena);
-    return new SpanEvaluation(Rows.of(input, requiredColumns, columnCount, arena), mayCombine);
+    return new SpanEvaluation(
+        Rows.of(input, requiredColumns, columnCount, arena),
+        mayCombine,
+        hasSpanLimit && batches.size() > 1);
   }
 
   /** Evaluates all rows together, until their computed strings exceed the limit of the arena. */
   private final class SpanEvaluation implements Evaluation {
     private final Rows input;
     private final boolean mayCombine;
+    private final boolean limitsOutput;
     private final Map<Division, FeedRows> results = new HashMap<>();
 
     /** Null once the limit has been exceeded. */
     private InlineProgram.@Nullable Evaluation streams;
 
-    SpanEvaluation(Rows input, boolean mayCombine) {
+    SpanEvaluation(Rows input, boolean mayCombine, boolean limitsOutput) {
+      this.limitsOutput = limitsOutput;
       this.input = input;
       this.mayCombine = mayCombine;
       streams = program.evaluate(input);
@@ -251,7 +262,7 @@ public final class OriginEvaluator implements FeedEvaluator {
       FeedProgram feed = Objects.requireNonNull(feeds.get(division.feed()));
       return FeedRows.divide(
           streams == null
-              ? slicedEvaluator.evaluateFeed(feed, input, mayCombine)
+              ? slicedEvaluator.evaluateFeed(feed, input, mayCombine, limitsOutput)
               : feed.evaluate(streams, mayCombine ? Combining.WHILE_EFFECTIVE : Combining.NEVER),
           division.shardCount());
     }

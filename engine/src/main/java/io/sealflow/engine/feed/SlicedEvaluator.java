@@ -7,9 +7,11 @@ import io.sealflow.operators.row.Rows;
 import io.sealflow.protocol.batch.ArrayArena;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.BatchBuilder;
+import io.sealflow.protocol.batch.BatchSizes;
 import io.sealflow.protocol.batch.CharacterLimitException;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.batch.ColumnBuilder;
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,7 +26,12 @@ record SlicedEvaluator(InlineProgram program, long characterLimit) {
   /** A slice that exceeds the limit is repeated with this fraction of its rows. */
   private static final int SHRINK_DIVISOR = 8;
 
-  Output evaluateFeed(FeedProgram feed, Rows stored, boolean mayCombine) {
+  /**
+   * Returns the rows of {@code feed}.
+   *
+   * @throws SpanTooLargeException if {@code limitsOutput}, and they too exceed the limit
+   */
+  Output evaluateFeed(FeedProgram feed, Rows stored, boolean mayCombine, boolean limitsOutput) {
     ArrayArena arena = new ArrayArena();
     OutputBuilder result = new OutputBuilder();
     int sliceRowCount = Math.ceilDiv(stored.getRowCount(), SHRINK_DIVISOR);
@@ -38,7 +45,10 @@ record SlicedEvaluator(InlineProgram program, long characterLimit) {
                 program.evaluate(stored.slice(from, from + rowCount, arena)),
                 mayCombine ? Combining.WHENEVER_POSSIBLE : Combining.NEVER);
         if (!result.tryAddSlice(slice, from)) {
-          return evaluateFeed(feed, stored, false);
+          return evaluateFeed(feed, stored, false, limitsOutput);
+        }
+        if (limitsOutput && result.characterCount > characterLimit) {
+          throw new SpanTooLargeException(characterLimit);
         }
         from += rowCount;
         sliceRowCount = arena.getCharacterCount() < characterLimit / 4 ? 2 * rowCount : rowCount;
@@ -53,6 +63,7 @@ record SlicedEvaluator(InlineProgram program, long characterLimit) {
   private static final class OutputBuilder {
     private @Nullable BatchBuilder rows;
     private int columnCount;
+    private long characterCount;
     private int @Nullable [] shardColumns;
     private IntStream.@Nullable Builder storedIndexes;
 
@@ -76,6 +87,7 @@ record SlicedEvaluator(InlineProgram program, long characterLimit) {
         return false;
       }
       copyRows(batch, rows);
+      characterCount += BatchSizes.getCharacterCount(batch, 0, batch.rowCount());
       if (indexes != null && storedIndexes != null) {
         Arrays.stream(indexes.get(), 0, batch.rowCount())
             .map(index -> firstIndex + index)

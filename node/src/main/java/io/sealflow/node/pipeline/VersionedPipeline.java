@@ -67,6 +67,11 @@ final class VersionedPipeline implements CompiledPipeline {
         return translateFeeds(evaluator.evaluateUncombined(convertBatches(batches)));
       }
 
+      @Override
+      public void enableSpanLimit() {
+        evaluator.enableSpanLimit();
+      }
+
       private List<byte[]> convertBatches(List<byte[]> batches) {
         return batches.stream().map(toPlannedLayout).toList();
       }

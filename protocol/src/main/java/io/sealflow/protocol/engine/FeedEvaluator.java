@@ -21,6 +21,9 @@ public interface FeedEvaluator {
     return evaluate(batches);
   }
 
+  /** Lets each later evaluation of several batches throw {@link SpanTooLargeException}. */
+  default void enableSpanLimit() {}
+
   /** Computes a feed when it is first requested. Valid until the next {@link #evaluate}. */
   interface Evaluation {
     /** Every shard of a stage in mode INHERITED_ORDER gets all rows, as it reads only one log. */

@@ -1,6 +1,7 @@
 package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import io.sealflow.protocol.env.Metrics;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
@@ -240,7 +241,18 @@ final class ChunkSender {
     SpanViews views = new SpanViews(evaluator, List.of(member));
     evaluatedRowCount += entries.getRowCount();
     List<FeedView.Rows> selected = views.selectViews(entries.getSpan(), false);
-    return new RowDelivery(entries, evaluator.evaluate(entries, true), views, selected, null, null);
+    SpanRows rows = evaluator.evaluate(entries, true);
+    SpanRows evictingRows =
+        (view, countsRows) -> {
+          try {
+            return rows.getRows(view, countsRows);
+          } catch (SpanTooLargeException exception) {
+            // The stream's next read would otherwise be the same slice.
+            cache.removeSpan(cached);
+            throw exception;
+          }
+        };
+    return new RowDelivery(entries, evictingRows, views, selected, null, null);
   }
 
   private void evaluateInBackground(

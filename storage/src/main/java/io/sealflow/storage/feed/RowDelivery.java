@@ -1,5 +1,6 @@
 package io.sealflow.storage.feed;
 
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.storage.feed.SpanEvaluator.SpanRows;
 import io.sealflow.storage.feed.StreamGroup.Member;
@@ -51,8 +52,13 @@ final class RowDelivery implements Delivery {
   @Override
   public boolean deliverNext(Consumer<Member> onSent) {
     if (remainingViews.hasNext()) {
-      deliverView(remainingViews.next(), onSent);
-      return true;
+      try {
+        deliverView(remainingViews.next(), onSent);
+        return true;
+      } catch (SpanTooLargeException _) {
+        abandonSpan();
+        return false;
+      }
     }
     if (entries.getRowCount() > 0) {
       views.getEvaluator().getSpanLimit().recordSpan(entries.getRowCount(), batchBytes);
@@ -64,6 +70,15 @@ final class RowDelivery implements Delivery {
       }
     }
     return false;
+  }
+
+  /** The streams that have not got the span read its entries again, as after an eviction. */
+  private void abandonSpan() {
+    views.getEvaluator().getSpanLimit().recordOversizedSpan();
+    if (cache != null && cached != null) {
+      cached.setPending(false);
+      cache.removeSpan(cached);
+    }
   }
 
   private boolean storesAllViews() {

@@ -2,6 +2,7 @@ package io.sealflow.storage.feed;
 
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import io.sealflow.protocol.feed.FeedView;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.topology.Stage;
@@ -20,7 +21,11 @@ import java.util.stream.IntStream;
 final class SpanEvaluator {
   /** The rows of one span. */
   interface SpanRows {
-    /** Returns the rows of {@code view}, with their counts by entry if {@code countsRows}. */
+    /**
+     * Returns the rows of {@code view}, with their counts by entry if {@code countsRows}.
+     *
+     * @throws SpanTooLargeException if the span has to be read again with fewer entries
+     */
     ViewRows getRows(FeedView.Rows view, boolean countsRows);
   }
 
@@ -41,7 +46,7 @@ final class SpanEvaluator {
     this.pipeline = pipeline;
     this.origin = origin;
     topology = pipeline.getTopology();
-    loopEvaluator = pipeline.createEvaluator(origin);
+    loopEvaluator = createEvaluator();
     for (int feed = 0; feed < topology.feeds().size(); feed++) {
       if (pipeline.hasFeed(feed)
           && topology.feeds().get(feed).origin().equals(origin)
@@ -101,15 +106,27 @@ final class SpanEvaluator {
       List<FeedView.Rows> requested,
       boolean mayCombine) {
     FeedEvaluator evaluator =
-        backgroundEvaluators.computeIfAbsent(threadIndex, _ -> pipeline.createEvaluator(origin));
+        backgroundEvaluators.computeIfAbsent(threadIndex, _ -> createEvaluator());
     return previous.thenApplyAsync(
         _ -> {
           SpanRows rows = evaluate(evaluator, entries, mayCombine);
           Map<FeedView.Rows, ViewRows> rowsByView = new HashMap<>();
-          requested.forEach(view -> rowsByView.put(view, rows.getRows(view, true)));
+          try {
+            requested.forEach(view -> rowsByView.put(view, rows.getRows(view, true)));
+          } catch (SpanTooLargeException exception) {
+            return (_, _) -> {
+              throw exception;
+            };
+          }
           return (view, _) -> Objects.requireNonNull(rowsByView.get(view));
         },
         executor);
+  }
+
+  private FeedEvaluator createEvaluator() {
+    FeedEvaluator evaluator = pipeline.createEvaluator(origin);
+    evaluator.enableSpanLimit();
+    return evaluator;
   }
 
   private Stage getStage(int feed) {

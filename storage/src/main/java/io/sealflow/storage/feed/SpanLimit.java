@@ -20,6 +20,11 @@ final class SpanLimit {
     return bytesPerRow == 0 ? 1 : (long) Math.ceil(MAX_COMPUTED_BYTES / bytesPerRow);
   }
 
+  /** Makes the next span a single entry with rows, because a larger one has been abandoned. */
+  void recordOversizedSpan() {
+    bytesPerRow = Math.max(bytesPerRow, (double) MAX_COMPUTED_BYTES);
+  }
+
   /**
    * Records that the chunks of a span of {@code rowCount} rows had batches of {@code byteCount}.
    */

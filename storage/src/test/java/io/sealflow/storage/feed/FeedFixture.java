@@ -10,6 +10,7 @@ import io.sealflow.protocol.batch.BatchCodec;
 import io.sealflow.protocol.batch.Column;
 import io.sealflow.protocol.engine.CompiledPipeline;
 import io.sealflow.protocol.engine.FeedEvaluator;
+import io.sealflow.protocol.engine.SpanTooLargeException;
 import io.sealflow.protocol.engine.StageEngine;
 import io.sealflow.protocol.env.NodeContext;
 import io.sealflow.protocol.env.NodeRole;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -70,6 +72,11 @@ abstract class FeedFixture {
 
   /** Whether the rows of an unordered stage do not tell the entry that they stem from. */
   boolean combinesRows;
+
+  /** Tests for the values that the last shard can get only from a span of a single entry. */
+  LongPredicate isOversizedValue = _ -> false;
+
+  int oversizedSpanCount;
 
   /** A log that node 0 knows to be committed, and does not hold. */
   int missingLogIndex = -1;
@@ -212,6 +219,7 @@ abstract class FeedFixture {
   /** One stage whose shards receive the values by their remainder; ordered if it has two. */
   private final class ModuloPipeline implements CompiledPipeline, FeedEvaluator {
     private final int nodeId;
+    private boolean hasSpanLimit;
 
     ModuloPipeline(int nodeId) {
       this.nodeId = nodeId;
@@ -250,12 +258,24 @@ abstract class FeedFixture {
       return startEvaluation(batches, false);
     }
 
+    @Override
+    public void enableSpanLimit() {
+      hasSpanLimit = true;
+    }
+
     private Evaluation startEvaluation(List<byte[]> batches, boolean isCombined) {
       Batch input = BatchBuilder.concatenate(batches.stream().map(BatchCodec::decode).toList());
       evaluatedRowCount += input.rowCount();
       long[] values = input.getColumn(0).values();
       simulation.getNode(nodeId).consumeCpu(nanosPerRow * input.rowCount());
       return (_, shard, _) -> {
+        if (hasSpanLimit
+            && batches.size() > 1
+            && shard == shardCount - 1
+            && Arrays.stream(values, 0, input.rowCount()).anyMatch(isOversizedValue)) {
+          oversizedSpanCount++;
+          throw new SpanTooLargeException(1);
+        }
         chunkCount++;
         firstShardChunkCount += shard == 0 ? 1 : 0;
         addServerTime(nanosPerChunk);

@@ -88,30 +88,41 @@ class SpanCacheTest extends FeedFixture {
   void readersWithRandomLogsOffsetsAndRangesGetExactlyTheirRows(Condition condition) {
     for (int seed = 0; seed < 5; seed++) {
       startBacklog(condition, seed);
-      var random = simulation.getRandom();
-      List<CheckedReader> readers = new ArrayList<>();
-      int readerCount = 10;
-      for (int round = 0; round < 1_000; round++) {
-        if (readers.size() < readerCount) {
-          readers.add(
-              new CheckedReader(
-                  readers.size() % shardCount,
-                  random.longs(LOG_COUNT, 0, ENTRY_COUNT / 2).toArray(),
-                  random.ints(LOG_COUNT, 0, 2).toArray()));
-        }
-        readers.stream().skip(2).forEach(CheckedReader::requestRandomRange);
-        simulation.runFor(Duration.ofMillis(50));
-        if (condition == Condition.CORRUPT_FILES && getDisk().getUsedBytes() > 0) {
-          getDisk().corruptRandomByte();
-        }
-        if (readers.stream().filter(CheckedReader::readChunks).count() == readerCount) {
-          break;
-        }
-      }
-
-      assertThat(readers).as("seed %d", seed).allMatch(CheckedReader::readChunks);
+      readRandomRanges(condition, seed);
       assertCost(condition);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Condition.class)
+  void oversizedSpansAreReadAgainWithFewerEntries(Condition condition) {
+    isOversizedValue = value -> value / ROW_COUNT % 700 >= 690;
+    for (int seed = 0; seed < Integer.getInteger("sealflow.seedCount", 2); seed++) {
+      oversizedSpanCount = 0;
+      startBacklog(condition, seed);
+
+      readRandomRanges(condition, seed);
+
+      assertThat(oversizedSpanCount).isPositive();
+    }
+  }
+
+  @Test
+  void currentReadersPassAnOversizedSpan() {
+    isOversizedValue = value -> value / ROW_COUNT == 1_005;
+    shardCount = 7;
+    startCluster(1, Principal.Role.NODE);
+    List<CheckedReader> readers = List.of(openReader(0, 0), openReader(shardCount - 1, 0));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    for (int offset = 10; offset <= ENTRY_COUNT; offset += 10) {
+      Arrays.fill(committedOffsets, offset);
+      simulation.runFor(Duration.ofMillis(10));
+      readers.forEach(CheckedReader::readChunks);
+    }
+
+    readers.forEach(reader -> simulation.runUntil(reader::readChunks, TIMEOUT));
+    assertThat(oversizedSpanCount).isPositive();
   }
 
   @Test
@@ -237,6 +248,31 @@ class SpanCacheTest extends FeedFixture {
     simulation.runUntil(reader::readChunks, TIMEOUT);
     assertThat(getDisk().getFileSizes()).isEmpty();
     assertThat(chunkCount).isEqualTo(firstShardChunkCount);
+  }
+
+  private void readRandomRanges(Condition condition, int seed) {
+    var random = simulation.getRandom();
+    List<CheckedReader> readers = new ArrayList<>();
+    int readerCount = 10;
+    for (int round = 0; round < 1_000; round++) {
+      if (readers.size() < readerCount) {
+        readers.add(
+            new CheckedReader(
+                readers.size() % shardCount,
+                random.longs(LOG_COUNT, 0, ENTRY_COUNT / 2).toArray(),
+                random.ints(LOG_COUNT, 0, 2).toArray()));
+      }
+      readers.stream().skip(2).forEach(CheckedReader::requestRandomRange);
+      simulation.runFor(Duration.ofMillis(50));
+      if (condition == Condition.CORRUPT_FILES && getDisk().getUsedBytes() > 0) {
+        getDisk().corruptRandomByte();
+      }
+      if (readers.stream().filter(CheckedReader::readChunks).count() == readerCount) {
+        break;
+      }
+    }
+
+    assertThat(readers).as("seed %d", seed).allMatch(CheckedReader::readChunks);
   }
 
   private void startBacklog(Condition condition, int seed) {
