@@ -17,6 +17,7 @@ import io.sealflow.transport.ClusterFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -53,7 +54,7 @@ final class DeployCommand implements Callable<Integer> {
       PipelineReplacer replacer =
           new PipelineReplacer(client, replaceOptions, spec.commandLine().getOut());
       Bundle bundle =
-          pipelineOptions.loadBundle(replacer.getActiveShardCount(), replacer.findExemptions());
+          pipelineOptions.loadBundle(replacer.getActiveShardCount(), replacer.getRunningBundle());
       MemoryCheck.checkBundle(client, bundle);
       checkRetention(client, bundle);
       replacer.replacePipeline(bundle);
@@ -63,9 +64,11 @@ final class DeployCommand implements Callable<Integer> {
 
   private void deployPipeline() throws IOException {
     int workerCount = ClusterFile.read(clusterOptions.getClusterPath()).countStageWorkers();
-    Bundle bundle = pipelineOptions.loadBundle(Math.max(1, workerCount / 3));
-    Topology topology = new PipelineCompiler().compile(bundle).getTopology();
+    Topology topology;
     try (SealflowClient client = clusterOptions.connect()) {
+      Bundle bundle =
+          pipelineOptions.loadBundle(Math.max(1, workerCount / 3), findDeployedBundle(client));
+      topology = new PipelineCompiler().compile(bundle).getTopology();
       MemoryCheck.checkBundle(client, bundle);
       checkRetention(client, bundle);
       if (!hasDeployedInputs(client, bundle, topology)) {
@@ -80,6 +83,15 @@ final class DeployCommand implements Callable<Integer> {
             topology.name(),
             Counts.formatCount(topology.stages().size(), "stage"),
             String.join(", ", topology.sinks().stream().map(Sink::name).toList()));
+  }
+
+  private static @Nullable Bundle findDeployedBundle(SealflowClient client) {
+    Deployment deployment = client.getAdminClient().getStatus().join().deployment();
+    return deployment == null ? null : downloadBundle(client.getAdminClient(), deployment);
+  }
+
+  private static Bundle downloadBundle(AdminClient admin, Deployment deployment) {
+    return LegacyBundles.addMissingPlan(admin.downloadBundle(deployment).join());
   }
 
   /** Only the archive keeps a source's events, so a user would otherwise lose them unawares. */
@@ -105,7 +117,7 @@ final class DeployCommand implements Callable<Integer> {
     if (deployment == null) {
       return false;
     }
-    Bundle deployed = LegacyBundles.addMissingPlan(admin.downloadBundle(deployment).join());
+    Bundle deployed = downloadBundle(admin, deployment);
     Bundle running =
         CheckedChange.getRunningBundle(new ReplacementClient(client).getStatus().join(), deployed);
     boolean isEqual = RetentionChanges.areEqualApartFromRetention(running, bundle);

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,16 +44,13 @@ final class PipelineOptions {
     return shardCount != null ? shardCount : defaultCount;
   }
 
-  Bundle loadBundle(int defaultShardCount) throws IOException {
-    return loadBundle(defaultShardCount, Set.of());
-  }
-
-  Bundle loadBundle(int defaultShardCount, Set<String> exemptions) throws IOException {
+  /** {@code deployed} is the pipeline of the cluster or archive, or null if there is none. */
+  Bundle loadBundle(int defaultShardCount, @Nullable Bundle deployed) throws IOException {
     Map<String, String> options = new TreeMap<>();
     options.put(PlannerOptions.SHARDS, Integer.toString(getShardCount(defaultShardCount)));
     stageShardCounts.forEach(
         (name, count) -> options.put(PlannerOptions.STAGE_SHARDS_PREFIX + name, count.toString()));
-    Bundle bundle = Bundles.load(pipelineFile, jars, options, exemptions);
+    Bundle bundle = Bundles.load(pipelineFile, jars, options, deployed);
     if (!isVerificationSkipped) {
       verifyComponents(bundle);
     }

@@ -3,7 +3,6 @@ package io.sealflow.cli;
 import io.sealflow.client.ReplacementClient;
 import io.sealflow.client.SealflowClient;
 import io.sealflow.node.pipeline.CheckedChange;
-import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
 import io.sealflow.protocol.control.HealthRequests.Problem;
 import io.sealflow.protocol.control.ReplacementMessages.VersionStatus;
@@ -11,7 +10,6 @@ import io.sealflow.protocol.metadata.PipelineVersion;
 import io.sealflow.protocol.topology.Bundle;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -49,12 +47,11 @@ final class PipelineReplacer {
   }
 
   int getActiveShardCount() {
-    return PlannerOptions.parse(CheckedChange.getRunningBundle(status, activeBundle).options())
-        .shardCount();
+    return PlannerOptions.parse(getRunningBundle().options()).shardCount();
   }
 
-  Set<String> findExemptions() {
-    return Bundles.findExemptions(CheckedChange.getRunningBundle(status, activeBundle));
+  Bundle getRunningBundle() {
+    return CheckedChange.getRunningBundle(status, activeBundle);
   }
 
   /** Prints the changes and, unless this is a dry run, switches to {@code bundle}. */

@@ -1,5 +1,6 @@
 package io.sealflow.cli;
 
+import io.sealflow.cli.backtest.ArchivedPipeline;
 import io.sealflow.cli.backtest.Backtest;
 import io.sealflow.cli.backtest.EventSelection;
 import io.sealflow.cli.run.FileRun;
@@ -14,6 +15,7 @@ import io.sealflow.node.LocalCluster;
 import io.sealflow.node.TemporaryDirectory;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.plan.PlannerOptions;
+import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.env.DurableFiles;
 import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.topology.Bundle;
@@ -93,7 +95,7 @@ final class RunCommand implements Callable<Integer> {
               () -> LocalCluster.createLoopbackCredentials(clusterDirectory.getPath()));
       Bundle bundle;
       try {
-        bundle = pipelineOptions.loadBundle(1);
+        bundle = pipelineOptions.loadBundle(1, null);
       } finally {
         credentials.join();
       }
@@ -130,8 +132,12 @@ final class RunCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     EventSelection selection = options.parseSelection();
     try (ObjectStore store = options.openStore()) {
-      Bundle bundle = pipelineOptions.loadBundle(Backtest.DEFAULT_SHARD_COUNT);
-      Backtest backtest = new Backtest(store, bundle, selection, spec.commandLine().getErr());
+      Archive archive = new Archive(store);
+      ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
+      Bundle bundle =
+          pipelineOptions.loadBundle(Backtest.DEFAULT_SHARD_COUNT, archived.decodeBundle());
+      Backtest backtest =
+          new Backtest(archive, archived, bundle, selection, spec.commandLine().getErr());
       return replaceOutput(
           backtest.getTopology(), (directory, _) -> backtest.writeSinks(directory));
     }

@@ -154,7 +154,7 @@ public final class StoredPlans {
   }
 
   /** V5 accepts {@code precision: ms} for an assigned field only if it was deployed so. */
-  private static List<String> readAssignedMillisecondNames(Bundle bundle) {
+  public static List<String> readAssignedMillisecondNames(Bundle bundle) {
     return Arrays.stream(
             MAPPER.convertValue(parsePlan(bundle).at("/topology/sources"), Source[].class))
         .filter(source -> source.assignedField() != null)

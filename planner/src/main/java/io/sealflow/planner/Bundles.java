@@ -12,6 +12,7 @@ import io.sealflow.model.Pipeline;
 import io.sealflow.model.RuleVersion;
 import io.sealflow.model.TimestampDefaults;
 import io.sealflow.model.load.AnnotationResolver;
+import io.sealflow.model.load.CustomClassResolver;
 import io.sealflow.model.load.InvalidPipelineException;
 import io.sealflow.model.load.PipelineDocument;
 import io.sealflow.model.load.PipelineFiles;
@@ -34,6 +35,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and plans bundles. Custom classes are configured here, so that the nodes that store logs
@@ -46,18 +48,28 @@ public final class Bundles {
   /** Reads a pipeline file, its lookup tables and {@code jars}; see {@link PlannerOptions}. */
   public static Bundle load(Path pipelineFile, List<Path> jars, Map<String, String> options)
       throws IOException {
-    return load(pipelineFile, jars, options, Set.of());
+    return load(pipelineFile, jars, options, null);
   }
 
-  /** Loads a replacement, with the {@link #findExemptions} of the running bundle. */
+  /**
+   * Loads a file that continues the planned bundle {@code deployed}, with its {@link
+   * #findExemptions} and {@link #findCastExemptions}. Without one, the file is a new pipeline and
+   * has none.
+   */
   public static Bundle load(
-      Path pipelineFile, List<Path> jars, Map<String, String> options, Set<String> exemptions)
+      Path pipelineFile, List<Path> jars, Map<String, String> options, @Nullable Bundle deployed)
       throws IOException {
     List<byte[]> jarContents = new ArrayList<>();
     for (Path jar : jars) {
       jarContents.add(Files.readAllBytes(jar));
     }
     PipelineFiles files = PipelineLoader.readFiles(pipelineFile);
+    Set<String> exemptions = new TreeSet<>();
+    if (deployed != null) {
+      Set<String> owners = PipelineDocument.parse(files, CustomClassResolver.NONE).getOwnerNames();
+      exemptions.addAll(findExemptions(deployed));
+      exemptions.addAll(findCastExemptions(deployed, owners));
+    }
     return create(
         new PipelineFiles(
             files.fileName(), files.text(), files.tables(), files.rules(), exemptions),
@@ -157,17 +169,18 @@ public final class Bundles {
   /**
    * Returns the entries of {@link TimestampDefaults#millisecondNames} that let a successor of the
    * planned {@code bundle} continue what was deployed before the rules V5: durations over local
-   * windows, and tables that follow the order of a log.
+   * windows, tables that follow the order of a log, and assigned times in milliseconds.
    */
   public static Set<String> findExemptions(Bundle bundle) {
+    Set<String> names = new TreeSet<>(StoredPlans.readAssignedMillisecondNames(bundle));
     Pipeline pipeline;
     try {
       pipeline = loadByCurrentRules(bundle, ComponentJars.createClassLoader(bundle.jars()));
     } catch (InvalidPipelineException invalid) {
       // The replacement that corrects this file must remain possible.
-      return Set.of();
+      return names;
     }
-    Set<String> names = new TreeSet<>(pipeline.formatExemptions());
+    names.addAll(pipeline.formatExemptions());
     if (!StoredPlans.readRules(bundle).isAtLeast(RuleVersion.V5)) {
       Analysis analysis = Analyzer.analyze(pipeline);
       analysis.diagnostics().stream()
@@ -179,6 +192,16 @@ public final class Bundles {
           .forEach(table -> names.add(TimestampDefaults.formatSequencerExemption(table.sink())));
     }
     return names;
+  }
+
+  /** Returns the entries by which those of {@code owners} that are deployed keep their casts. */
+  public static List<String> findCastExemptions(Bundle deployed, Set<String> owners) {
+    TimestampDefaults defaults =
+        StoredPlans.getFiles(deployed, RuleVersion.CURRENT).getTimestampDefaults();
+    return StoredPlans.parseDocument(deployed).getOwnerNames().stream()
+        .filter(name -> owners.contains(name) && !defaults.hasCheckedCasts(name))
+        .map(TimestampDefaults::formatUncheckedCastsName)
+        .toList();
   }
 
   /** Returns whether a sequencer, or the fields of tied records, would replace a log's order. */

@@ -10,11 +10,13 @@ import io.sealflow.api.InputField;
 import io.sealflow.api.Output;
 import io.sealflow.api.Row;
 import io.sealflow.api.State;
+import io.sealflow.cli.backtest.ArchivedPipeline;
 import io.sealflow.cli.backtest.Backtest;
 import io.sealflow.cli.backtest.EventSelection;
 import io.sealflow.objectstore.ObjectStores;
 import io.sealflow.objectstore.S3Settings;
 import io.sealflow.planner.Bundles;
+import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.SourceHistory;
 import io.sealflow.protocol.batch.Batch;
 import io.sealflow.protocol.batch.Column;
@@ -126,7 +128,9 @@ class BacktestSkipTest {
 
   private Map<String, Long> runBacktest(ObjectStore store) throws IOException {
     var selection = new EventSelection(SealMap.OPEN, SealMap.CLOSED, false, false);
-    return new Backtest(store, BUNDLE, selection, new PrintWriter(Writer.nullWriter()))
+    var archive = new Archive(store);
+    ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
+    return new Backtest(archive, archived, BUNDLE, selection, new PrintWriter(Writer.nullWriter()))
         .writeSinks(Files.createTempDirectory(directory, "output"));
   }
 }

@@ -15,14 +15,15 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Source;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 
 /** The deployed pipeline and its sources, as of the latest restore point of an archive. */
-record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
+public record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
   /** A running cluster can delete a superseded restore point between two reads. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  static ArchivedPipeline readLatest(Archive archive) {
+  public static ArchivedPipeline readLatest(Archive archive) {
     for (int attempt = 1; ; attempt++) {
       try {
         RestorePoint point = archive.readLatestRestorePoint().join();
@@ -41,21 +42,26 @@ record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
     }
   }
 
+  /** Returns the deployed bundle, with its plan. */
+  public Bundle decodeBundle() {
+    return LegacyBundles.addMissingPlan(metadata.decodeBundle());
+  }
+
   /**
    * Plans {@code bundle} with the archived precisions. If it is the archived pipeline, it also gets
    * the rules of the release that deployed that, which decide ties.
    */
   Bundle inheritRules(Bundle bundle) {
-    Bundle deployed = LegacyBundles.addMissingPlan(metadata.decodeBundle());
+    Bundle deployed = decodeBundle();
     Bundle inherited = DeployedPrecisions.inheritPrecisions(deployed, getSources(), bundle);
     RuleVersion rules = StoredPlans.readRules(deployed);
+    // The plan of bundle is readable only with the exemptions by which it was loaded.
     Bundle withDeployedOptions =
-        new Bundle(
-            bundle.pipelineText(),
-            bundle.tables(),
-            bundle.jars(),
-            deployed.options(),
-            bundle.plan());
+        StoredPlans.withMillisecondNames(
+                new Bundle(
+                    bundle.pipelineText(), bundle.tables(), bundle.jars(), deployed.options()),
+                StoredPlans.readMillisecondNames(bundle))
+            .withPlan(Objects.requireNonNull(bundle.plan()));
     return rules != RuleVersion.CURRENT
             && RetentionChanges.areEqualApartFromRetention(deployed, withDeployedOptions)
         ? Bundles.planBundle(inherited, rules)

@@ -10,7 +10,6 @@ import io.sealflow.planner.change.ChangeReport;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.engine.CallbackPolicy;
 import io.sealflow.protocol.engine.CompiledPipeline;
-import io.sealflow.protocol.env.ObjectStore;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Topology;
@@ -42,12 +41,18 @@ public final class Backtest {
   private final ArchivedSkips skips;
   private final PrintWriter progress;
 
-  /** Reads the latest restore point, and throws unless it has the input of {@code bundle}. */
+  /**
+   * Throws unless {@code archived}, which was read from {@code archive}, has the input of {@code
+   * bundle}.
+   */
   public Backtest(
-      ObjectStore store, Bundle bundle, EventSelection selection, PrintWriter progress) {
+      Archive archive,
+      ArchivedPipeline archived,
+      Bundle bundle,
+      EventSelection selection,
+      PrintWriter progress) {
     this.progress = progress;
-    archive = new Archive(store);
-    ArchivedPipeline archived = ArchivedPipeline.readLatest(archive);
+    this.archive = archive;
     Bundle inherited = archived.inheritRules(bundle);
     skips = ArchivedSkips.select(archived.metadata(), bundle);
     sources =

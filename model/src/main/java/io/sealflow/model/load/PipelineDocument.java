@@ -6,6 +6,7 @@ import io.sealflow.model.TimestampDefaults;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -127,6 +128,13 @@ public final class PipelineDocument {
    */
   public PipelineDocument withValue(List<String> keys, @Nullable Object value) {
     return new PipelineDocument(NodeFactory.replaceValue(root, keys, value), context);
+  }
+
+  /** Returns the names of all sources and components, in a mutable set. */
+  public Set<String> getOwnerNames() {
+    Set<String> names = new HashSet<>(getKeys("sources"));
+    names.addAll(getKeys("components"));
+    return names;
   }
 
   /** Returns a value that is equal for documents that differ only in layout and comments. */

@@ -32,9 +32,9 @@ public final class DeployedPrecisions {
     if (!rules.isAtLeast(RuleVersion.V4)) {
       return bundle;
     }
-    Set<String> owners = getOwnerNames(bundle);
+    Set<String> owners = StoredPlans.parseDocument(bundle).getOwnerNames();
     TimestampDefaults deployed = StoredPlans.getFiles(running, rules).getTimestampDefaults();
-    Set<String> names = getOwnerNames(running);
+    Set<String> names = StoredPlans.parseDocument(running).getOwnerNames();
     names.removeIf(name -> !owners.contains(name) || deployed.getType(name) != FieldType.TIMESTAMP);
     names.addAll(StoredPlans.readMillisecondNames(bundle));
     if (names.containsAll(owners) || names.contains(TimestampDefaults.ALL_NAMES)) {
@@ -46,10 +46,7 @@ public final class DeployedPrecisions {
           names);
     }
     if (rules.isAtLeast(RuleVersion.V5)) {
-      getOwnerNames(running).stream()
-          .filter(name -> owners.contains(name) && !deployed.hasCheckedCasts(name))
-          .map(TimestampDefaults::formatUncheckedCastsName)
-          .forEach(names::add);
+      names.addAll(Bundles.findCastExemptions(running, owners));
       names.addAll(StoredPlans.read(bundle).graph().getPipeline().formatExemptions());
     }
     return names.equals(StoredPlans.readMillisecondNames(bundle))
@@ -70,12 +67,5 @@ public final class DeployedPrecisions {
         }
       }
     }
-  }
-
-  private static Set<String> getOwnerNames(Bundle bundle) {
-    PipelineDocument document = StoredPlans.parseDocument(bundle);
-    Set<String> names = new HashSet<>(document.getKeys("sources"));
-    names.addAll(document.getKeys("components"));
-    return names;
   }
 }
