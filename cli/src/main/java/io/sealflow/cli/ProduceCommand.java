@@ -45,6 +45,13 @@ import picocli.CommandLine.Spec;
     description = "Sends CSV or JSON Lines records to a source as one producer.")
 @SuppressWarnings("NullAway.Init")
 final class ProduceCommand implements Callable<Integer> {
+  /** What {@link RetryGuard} checks before it passes a new line of an input. */
+  private enum GuardMode {
+    NONE,
+    HEADER,
+    HEADER_AND_RETRIES
+  }
+
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions clusterOptions;
 
@@ -139,9 +146,11 @@ final class ProduceCommand implements Callable<Integer> {
         InputSelection selection = selectLines(selector, numbering, producer);
         long sequence =
             chooseFirstSequence(numbering, selection, producer.getLastSavedSequence() + 1);
+        GuardMode guardMode = chooseGuardMode(numbering, sequence, producer, options);
         Input input = beginInput(numbering, selection, sequence, producer);
+        sender.setInputImmutable(options.isInputImmutable());
         List<LastRecord> lastRecords =
-            sendGuardedInput(selection, producer, input, sender, numbering, options);
+            sendGuardedInput(selection, producer, input, sender, numbering, guardMode);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -223,13 +232,14 @@ final class ProduceCommand implements Callable<Integer> {
       spec.commandLine().getErr().println("Finishing the interrupted input first.");
     }
     while (selection != null) {
+      GuardMode guardMode = getResumedGuardMode(interrupted, producer);
       Input input = beginInput(numbering, selection, interrupted.firstSequence(), producer);
       try {
         completeInput(
             numbering,
             input,
             selection,
-            sendInput(selection, producer, input, sender, false),
+            sendInput(selection, producer, input, sender, guardMode),
             producer);
         return;
       } catch (InputFormatException failure) {
@@ -352,20 +362,52 @@ final class ProduceCommand implements Callable<Integer> {
   }
 
   /** Only {@code --first-sequence} can give a line the number of another event. */
+  private GuardMode chooseGuardMode(
+      InputNumbering numbering,
+      long sequence,
+      ConnectorProducer producer,
+      ProducerOptions options) {
+    if (firstSequence != null) {
+      return options.isInputImmutable() ? GuardMode.NONE : GuardMode.HEADER_AND_RETRIES;
+    }
+    Input interrupted = numbering.findResumableInput();
+    return interrupted != null && interrupted.firstSequence() == sequence
+        ? getResumedGuardMode(interrupted, producer)
+        : GuardMode.NONE;
+  }
+
+  /**
+   * An input that began on used numbers stays guarded when it is resumed. Its retries are confirmed
+   * once it has saved a new line.
+   */
+  private static GuardMode getResumedGuardMode(Input interrupted, ConnectorProducer producer) {
+    long firstUnusedSequence =
+        interrupted.attempts().isEmpty()
+            ? interrupted.firstSequence()
+            : interrupted.attempts().getFirst().firstSequence();
+    if (firstUnusedSequence <= interrupted.firstSequence()) {
+      return GuardMode.NONE;
+    }
+    return firstUnusedSequence <= producer.getLastSavedSequence()
+        ? GuardMode.HEADER
+        : GuardMode.HEADER_AND_RETRIES;
+  }
+
   private List<LastRecord> sendGuardedInput(
       InputSelection selection,
       ConnectorProducer producer,
       Input input,
       InputSender sender,
       InputNumbering numbering,
-      ProducerOptions options)
+      GuardMode guardMode)
       throws IOException {
-    sender.setInputImmutable(options.isInputImmutable());
     try {
-      boolean isGuarded = firstSequence != null && !options.isInputImmutable();
-      return sendInput(selection, producer, input, sender, isGuarded);
+      return sendInput(selection, producer, input, sender, guardMode);
     } catch (RetryGuard.RenumberedInputException refusal) {
-      var _ = numbering.forgetConflictingInput(input, producer.getLastSavedSequence() + 1);
+      // Without a resumed input, the next command would be advised to pass --new-input.
+      if (firstSequence != null) {
+        var _ = numbering.forgetConflictingInput(input, producer.getLastSavedSequence() + 1);
+      }
       throw refusal;
     }
   }
@@ -375,7 +417,7 @@ final class ProduceCommand implements Callable<Integer> {
       ConnectorProducer producer,
       Input input,
       InputSender sender,
-      boolean isGuarded)
+      GuardMode guardMode)
       throws IOException {
     sender.allowEmptySurplusCells(
         input.files() != null && input.files().isFromEarlierRelease()
@@ -389,7 +431,9 @@ final class ProduceCommand implements Callable<Integer> {
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();
-    target = isGuarded ? new RetryGuard(producer, target, sequence) : target;
+    if (guardMode != GuardMode.NONE) {
+      target = new RetryGuard(producer, target, sequence, guardMode == GuardMode.HEADER);
+    }
     if (selection.fingerprint() == null && selection.getFileCount() == 0) {
       sender.sendInput("standard input", System.in, producer, target, sequence);
     }

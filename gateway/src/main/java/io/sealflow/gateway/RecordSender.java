@@ -51,6 +51,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
   private long savedCount;
   private long duplicateCount;
   private boolean hasConflict;
+  private boolean hasUnknownOutcome;
   private boolean requiresValidHeader;
   private boolean isInputImmutable;
 
@@ -177,6 +178,11 @@ public final class RecordSender implements Consumer<ParsedRows> {
     return duplicateCount;
   }
 
+  /** Returns whether a record so far is saved, or may be so because its outcome is unknown. */
+  public boolean mayHaveSavedRecord() {
+    return savedCount + duplicateCount > 0 || hasUnknownOutcome;
+  }
+
   /** Returns whether a rejection so far, or a record near it, differs from the saved event. */
   public boolean hasConflict() {
     return hasConflict;
@@ -279,6 +285,7 @@ public final class RecordSender implements Consumer<ParsedRows> {
     if (rejection.code().equals(ProducerException.Code.INVALID_EVENT.name())) {
       lastInvalidLine = Math.max(lastInvalidLine, rejection.line());
     }
+    hasUnknownOutcome |= rejection.code().equals(ProducerException.Code.OUTCOME_UNKNOWN.name());
     listener.onRejected(rejection, values);
   }
 }

@@ -25,7 +25,7 @@ public final class RetryGuard implements RecordSender.BatchSender {
 
     private RenumberedInputException(long sequence, String problem, long nextSequence) {
       super(
-          "the line with the sequence number %d %s. The lines from the number %d on are not saved, because they may repeat saved events. Send the records that are missing with --first-sequence %d"
+          "the line with the sequence number %d %s. The lines from the number %d on are not saved, because they may repeat saved events. Send only the records that are missing, as a new file, with --first-sequence %d"
               .formatted(sequence, problem, nextSequence, nextSequence));
     }
   }
@@ -34,6 +34,7 @@ public final class RetryGuard implements RecordSender.BatchSender {
   private final RecordSender.BatchSender target;
   private final long firstSequence;
   private final long firstUnusedSequence;
+  private final boolean areRetriesConfirmed;
   private final Queue<CompletableFuture<SendResult>> pendingRetries = new ArrayDeque<>();
 
   /** The number after the last row so far, or the first unused one if that is lower. */
@@ -45,8 +46,16 @@ public final class RetryGuard implements RecordSender.BatchSender {
   /** Finds the events under the lines before the first row, such as a CSV header. */
   private @Nullable Predicate<Batch> headerMatcher;
 
+  /**
+   * With {@code areRetriesConfirmed}, an earlier attempt of this input has passed the comparison of
+   * its retries, so only the search for the events under its header continues.
+   */
   public RetryGuard(
-      ConnectorProducer producer, RecordSender.BatchSender target, long firstSequence) {
+      ConnectorProducer producer,
+      RecordSender.BatchSender target,
+      long firstSequence,
+      boolean areRetriesConfirmed) {
+    this.areRetriesConfirmed = areRetriesConfirmed;
     this.producer = producer;
     this.target = target;
     this.firstSequence = firstSequence;
@@ -115,7 +124,7 @@ public final class RetryGuard implements RecordSender.BatchSender {
     while (!pendingRetries.isEmpty()) {
       checkRetries(pendingRetries.remove().join());
     }
-    if (unconfirmedSequence != null) {
+    if (unconfirmedSequence != null && !areRetriesConfirmed) {
       throw createRefusal(
           unconfirmedSequence, "is not confirmed as the event that is saved under it");
     }

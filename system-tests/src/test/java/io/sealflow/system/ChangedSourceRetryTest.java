@@ -302,6 +302,32 @@ class ChangedSourceRetryTest {
     }
   }
 
+  @Test
+  void fileWithoutAFinalLineBreakIsKnownAfterItsRetriesGotUnknownOutcomes() throws Exception {
+    LocalCluster cluster =
+        LocalCluster.start(directory, new ClusterLayout(1, 3, 3).withSharedNodes());
+    try (var _ = new DeployedPipeline(cluster, PIPELINE.formatted(10, "", "UTC"), 1)) {
+      Path inbox = Files.createDirectory(directory.resolve("inbox"));
+      Files.writeString(inbox.resolve("1.csv"), "time\n2026-01-01 12:00:00");
+      Path second = Files.writeString(inbox.resolve("2.csv"), "time\n\"2026-01-02");
+      Object[] arguments = {
+        "produce",
+        "shifted",
+        inbox,
+        "--cluster",
+        directory,
+        "--rejected",
+        directory.resolve("rejected.jsonl")
+      };
+      assertThat(CommandResult.execute(arguments).error()).contains("not closed");
+      replacePipeline(PIPELINE.formatted(10, "", "Europe/Paris"));
+      Files.writeString(second, "time\n\"2026-01-02 12:00:00\"\n");
+      Files.writeString(inbox.resolve("3.csv"), "time\n2026-01-03 12:00:00\n");
+
+      assertThat(CommandResult.execute(arguments).output()).startsWith("2 saved");
+    }
+  }
+
   private void replacePipeline(String text) throws Exception {
     Path file = Files.writeString(directory.resolve("changed.yaml"), text);
     CommandResult result =

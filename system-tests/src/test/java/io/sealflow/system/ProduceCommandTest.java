@@ -3,7 +3,10 @@ package io.sealflow.system;
 import static io.sealflow.system.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealflow.cli.run.InputNumbering;
+import io.sealflow.cli.run.InputSelection;
 import io.sealflow.cli.run.InputSelector;
+import io.sealflow.client.AdminClient;
 import io.sealflow.client.ConsumerOptions;
 import io.sealflow.client.Producer;
 import io.sealflow.client.ProducerOptions;
@@ -18,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,12 +46,14 @@ class ProduceCommandTest {
         globbed: {fields: {id: int64}}
         mixed: {fields: {id: int64}}
         shifted: {fields: {id: int64}}
+        renamed: {fields: {id: int64}}
+        resumed: {fields: {id: int64}}
         continued: {fields: {time: timestamp}, seal: [time]}
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [partial, multiline, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, continued, timed]
+      sinks: [partial, multiline, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, renamed, resumed, continued, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -70,6 +76,8 @@ class ProduceCommandTest {
             "appended",
             "rejecting",
             "conflicting",
+            "renamed",
+            "resumed",
             "upgraded")) {
       pipeline
           .client
@@ -189,6 +197,46 @@ class ProduceCommandTest {
     Files.move(quoted, quoted.resolveSibling("b.csv.1"));
     writeFile("b.csv", "id,note\n80,rotated\n");
     assertThat(runProduce("partial", directory).output()).startsWith("1 saved");
+  }
+
+  @Test
+  void renamedFragmentIsNotCompletedFromAFileThatWasSentBefore() throws Exception {
+    writeFile("a.csv", "id\n\"11\"\n");
+    runProduce("renamed", directory);
+    writeFile("b.csv", "id\n\"12\"\n");
+    writeFile("c.csv.part", "id\n\"1");
+    assertThat(runProduce("renamed", directory).error()).contains("not closed");
+    Files.move(writeFile("c.csv.part", "id\n\"13\"\n"), directory.resolve("c.csv"));
+
+    assertThat(runProduce("renamed", directory).status()).isZero();
+
+    assertThat(readIds("renamed")).containsExactly(11L, 12L, 13L);
+  }
+
+  /** The last record of {@code lines} repeats a saved event under an unused number. */
+  @ParameterizedTest
+  @CsvSource({"0, id 7 1 2, false", "0, id 7 1 2, true", "2, id 7 2, false", "2, id 7 2, true"})
+  void interruptedFirstSequenceStaysGuardedWithoutTheOption(
+      long sequence, String lines, boolean hasGrown) throws Exception {
+    String producer = "--producer=" + sequence + hasGrown;
+    int previousCount = Collections.frequency(readIds("resumed"), 2L);
+    runProduce("resumed", writeFile("first.csv", "id\n1\n2\n"), producer);
+    String text = lines.replace(' ', '\n').replace("2", "\"2\"\n");
+    Path shifted = writeFile("shifted.csv", hasGrown ? text.replace("2\"\n", "") : text);
+    if (hasGrown) {
+      assertThat(runProduce("resumed", shifted, producer, "--first-sequence=" + sequence).error())
+          .contains("not closed");
+      writeFile("shifted.csv", text);
+    } else {
+      storeInterruptedInput("resumed", sequence + "false", shifted, sequence);
+    }
+
+    for (int repetition = 0; repetition < 2; repetition++) {
+      assertThat(runProduce("resumed", shifted, producer).error())
+          .contains("may repeat saved events");
+    }
+
+    assertThat(Collections.frequency(readIds("resumed"), 2L)).isEqualTo(previousCount + 1);
   }
 
   @Test
@@ -322,6 +370,27 @@ class ProduceCommandTest {
 
     try (Producer producer = pipeline.openProducers("continued", 1).getFirst()) {
       assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(START_MILLIS + 8000);
+    }
+  }
+
+  /** Leaves the history of a command with {@code --first-sequence} that is killed at its start. */
+  private static void storeInterruptedInput(String source, String name, Path file, long sequence)
+      throws IOException {
+    AdminClient admin = pipeline.client.getAdminClient();
+    InputSelection selection = new InputSelector(List.of(file)).selectAll();
+    try (Producer producer =
+        pipeline.client.openProducer(ProducerOptions.of(source, name)).join()) {
+      long nextSequence = producer.getLastSavedSequence() + 1;
+      new InputNumbering(
+              admin.describeProducer(source, name).join().history(),
+              nextSequence,
+              history -> admin.storeInputs(source, name, producer.getSessionId(), history).join())
+          .beginInput(
+              selection.fingerprint(),
+              selection.getFileSet(),
+              sequence,
+              START_MILLIS,
+              new ProducerInputs.Attempt(nextSequence, SealMap.EMPTY, null));
     }
   }
 

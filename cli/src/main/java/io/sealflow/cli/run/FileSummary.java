@@ -65,7 +65,7 @@ record FileSummary(
 
   /** Returns the hash of the real paths and the contents of {@code files}. */
   static long computeFingerprint(List<FileSummary> files) {
-    return hashFiles(files, FileSummary::encodePath);
+    return hashFiles(files, file -> file.encodePath());
   }
 
   /** As {@link #computeFingerprint}, by the releases that decoded paths by the locale. */
@@ -88,15 +88,23 @@ record FileSummary(
   }
 
   long getPathHash() {
-    return ByteBuffer.wrap(createDigest().digest(encodePath())).getLong();
+    return hashPath(realPath);
+  }
+
+  static long hashPath(Path realPath) {
+    return ByteBuffer.wrap(createDigest().digest(encodePath(realPath))).getLong();
   }
 
   Contents getContents() {
     return new Contents(size, hashFiles(List.of(this), _ -> new byte[0]), lastByte);
   }
 
-  /** Unlike Path.toString, a URI keeps the bytes of a path in every locale. */
   byte[] encodePath() {
+    return encodePath(realPath);
+  }
+
+  /** Unlike Path.toString, a URI keeps the bytes of a path in every locale. */
+  private static byte[] encodePath(Path realPath) {
     return URLDecoder.decode(realPath.toUri().getRawPath().replace("+", "%2B"), ISO_8859_1)
         .getBytes(ISO_8859_1);
   }

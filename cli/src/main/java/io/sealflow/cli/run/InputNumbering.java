@@ -128,7 +128,7 @@ public final class InputNumbering {
 
     throw new IllegalArgumentException(
         canResume(interrupted)
-            ? "the producer's previous input was interrupted after %d lines. If this input starts with the same lines, pass --first-sequence %d; otherwise pass --new-input"
+            ? "the producer's previous input was interrupted after %d lines. If this input, apart from completely sent files, starts with the same lines, pass --first-sequence %d; otherwise pass --new-input, and name only files of which no line is saved"
                 .formatted(nextSequence - interrupted.firstSequence(), interrupted.firstSequence())
             : "the producer's input from sequence number %d was interrupted, and the name has been used since, so it cannot be resumed. Pass --new-input to save every line of this input"
                 .formatted(interrupted.firstSequence()));
@@ -235,7 +235,7 @@ public final class InputNumbering {
   private static boolean containsLinesOf(List<FileSummary> files, Input interrupted) {
     try {
       return !interrupted.getParts().isEmpty()
-          && InputSelector.findParts(interrupted, files) != null;
+          && PartFinder.findParts(interrupted, files, (_, _) -> true) != null;
     } catch (IOException | UncheckedIOException movedSinceItWasSent) {
       // The interrupted input stays known, which can only cause a refusal.
       return false;

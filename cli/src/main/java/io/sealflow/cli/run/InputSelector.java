@@ -3,8 +3,6 @@ package io.sealflow.cli.run;
 import io.sealflow.cli.run.InputSelection.Part;
 import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.control.ProducerRequests.InputHistory;
-import io.sealflow.protocol.metadata.KnownFiles.Contents;
-import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,12 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, by a producer's history, which lines of a command's files it sends. */
@@ -118,50 +113,19 @@ public final class InputSelector {
    */
   public @Nullable InputSelection findLinesOf(Input interrupted, InputNumbering numbering)
       throws IOException {
-    List<Part> parts = findParts(interrupted, files);
+    if (interrupted.getParts().isEmpty()) {
+      return null;
+    }
+    FileMatcher matcher =
+        new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files);
+    List<Part> parts =
+        PartFinder.findParts(
+            interrupted, files, new PartFinder(numbering, interrupted, matcher, files)::mayBePart);
     if (parts == null) {
       return null;
     }
-    new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files).updateCatalog();
+    matcher.updateCatalog();
     return new InputSelection(interrupted.fingerprint(), parts);
-  }
-
-  /**
-   * Returns the prefixes of {@code files} that {@code interrupted} has, or null if one is absent.
-   */
-  static @Nullable List<Part> findParts(Input interrupted, List<FileSummary> files)
-      throws IOException {
-    List<FilePart> expectedParts =
-        interrupted.getParts().stream().filter(part -> part.contents().size() > 0).toList();
-    FilePrefixes search =
-        FilePrefixes.ofContents(expectedParts.stream().map(FilePart::contents).toList());
-    Map<Contents, Map<Long, FileSummary>> prefixesByPathHash = new HashMap<>();
-    for (FileSummary file : files) {
-      for (FileSummary prefix : search.findPrefixes(file)) {
-        prefixesByPathHash
-            .computeIfAbsent(prefix.getContents(), _ -> new LinkedHashMap<>())
-            .put(file.getPathHash(), prefix);
-      }
-    }
-    List<Part> parts = new ArrayList<>();
-    Set<Path> usedPaths = new HashSet<>();
-    for (FilePart part : expectedParts) {
-      Map<Long, FileSummary> prefixes = prefixesByPathHash.getOrDefault(part.contents(), Map.of());
-      FileSummary prefix = prefixes.get(part.pathHash());
-      if (prefix == null) {
-        prefix =
-            prefixes.values().stream()
-                .filter(each -> !usedPaths.contains(each.realPath()))
-                .findFirst()
-                .orElse(null);
-      }
-      if (prefix == null) {
-        return null;
-      }
-      usedPaths.add(prefix.realPath());
-      parts.add(new Part(prefix, part.skippedLineCount()));
-    }
-    return parts.isEmpty() ? null : parts;
   }
 
   /** Returns {@code selection} with all of the file at {@code index}, or null if it had that. */

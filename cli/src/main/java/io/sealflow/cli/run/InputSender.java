@@ -164,7 +164,8 @@ public final class InputSender {
 
   private static LastRecord getLastRecord(InputSelection.Part part, RecordSender sender) {
     if (part.summary() != null
-        && part.skippedLineCount() + sender.getSavedCount() + sender.getDuplicateCount() == 0
+        && part.skippedLineCount() == 0
+        && !sender.mayHaveSavedRecord()
         && !part.summary().getContents().endsWithLineBreak()) {
       return LastRecord.ABSENT;
     }

@@ -6,6 +6,7 @@ import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ final class UnsentLines {
   private final List<Input> continued;
   private final Set<Long> continuedFingerprints = new HashSet<>();
   private final Map<Long, Long> continuedLineCounts;
+  private final Set<Path> continuedPaths = new HashSet<>();
 
   // The interrupted inputs, unless one is continued.
   private final Map<Long, Input> interruptedByFingerprint = new HashMap<>();
@@ -79,6 +81,7 @@ final class UnsentLines {
 
   /** Also records the present paths of the known ones among {@code namedFiles} in the catalog. */
   List<Part> selectParts(List<FileSummary> namedFiles) throws IOException {
+    findContinuedPaths(namedFiles);
     List<FileSummary> files = removeLinks(namedFiles);
     FileMatcher matcher =
         new FileMatcher(
@@ -109,6 +112,7 @@ final class UnsentLines {
       }
     }
     checkUnknownFiles(unknownFiles);
+    checkFirstFile(parts, matcher);
     matcher.updateCatalog();
     for (FileSummary prefix : legacyPrefixes) {
       catalog.addFile(
@@ -164,9 +168,81 @@ final class UnsentLines {
   }
 
   private boolean isContinued(FileSummary file) {
-    return !continued.isEmpty()
-        && (continuedLineCounts.containsKey(file.getPathHash())
-            || continuedFingerprints.contains(file.getFingerprint()));
+    return continuedPaths.contains(file.realPath());
+  }
+
+  /**
+   * Finds the files that skip the same lines as in a continued input. A path alone does not show
+   * that, because a rotation gives it to another file. The catalog decides for all other files.
+   */
+  private void findContinuedPaths(List<FileSummary> files) throws IOException {
+    if (continued.isEmpty()) {
+      return;
+    }
+    FileMatcher matcher = new FileMatcher(catalog, endSequence, files);
+    for (FileSummary file : files) {
+      Long skippedLineCount = continuedLineCounts.get(file.getPathHash());
+      if (continuedFingerprints.contains(file.getFingerprint())
+          || (skippedLineCount != null && isContinuedByPath(file, skippedLineCount, matcher))) {
+        continuedPaths.add(file.realPath());
+      }
+    }
+  }
+
+  private boolean isContinuedByPath(FileSummary file, long skippedLineCount, FileMatcher matcher)
+      throws IOException {
+    FileMatcher.Match match = matcher.findMatch(file);
+    FileCatalog.Entry entry = catalog.findEntry(file);
+    if (skippedLineCount == 0) {
+      return match == null || match.entry().equals(entry);
+    }
+    if (match != null) {
+      return false;
+    }
+    // The catalog lacks the skipped lines once the input is complete. RetryGuard then compares the
+    // lines after them, if there are any.
+    boolean isComplete = entry != null && entry.file().firstSequence() >= endSequence;
+    if (isComplete
+        ? countLines(file) <= skippedLineCount
+        : matcher.findAmbiguity(file) != null || catalog.mayHaveForgotten(file)) {
+      throw new IllegalArgumentException(
+          "%s is not confirmed as the file whose first %d lines the input from sequence number %d has skipped. If that file was rotated, name it too, before this one. If those lines were edited, restore them"
+              .formatted(file.path(), skippedLineCount, endSequence));
+    }
+    return isComplete;
+  }
+
+  /**
+   * A file before the first one of an interrupted input would shift the numbers of all its lines.
+   */
+  private void checkFirstFile(List<Part> parts, FileMatcher matcher) {
+    if (continued.isEmpty() || continued.getFirst().isComplete()) {
+      return;
+    }
+    FilePart firstPart =
+        continued.getFirst().getParts().stream()
+            .filter(part -> part.contents().size() > 0)
+            .findFirst()
+            .orElse(null);
+    List<FileSummary> files =
+        parts.stream().map(Part::getFile).filter(file -> file.size() > 0).toList();
+    for (int index = 0; firstPart != null && index < files.size(); index++) {
+      FileSummary file = files.get(index);
+      FileMatcher.Match match = matcher.findMatch(file);
+      boolean isFirstFile =
+          (firstPart.skippedLineCount() > 0 && match != null)
+              ? FileSummary.hashPath(match.entry().getPath()) == firstPart.pathHash()
+              : file.getPathHash() == firstPart.pathHash()
+                  && file.getContents().equals(firstPart.contents());
+      if (isFirstFile && index == 0) {
+        return;
+      }
+      if (isFirstFile) {
+        throw new IllegalArgumentException(
+            "the input from sequence number %d starts with %s, so %s would shift the numbers of its lines. Repeat the command with the files of that input first, in their former order"
+                .formatted(endSequence, file.path(), files.getFirst().path()));
+      }
+    }
   }
 
   /** Returns what an earlier release has sent of a file that the catalog lacks, or null. */
@@ -200,9 +276,11 @@ final class UnsentLines {
     if (endsWithinLine && !isLastLineInvalid) {
       throw createRefusal(sent, "continues the line that was its last one when it was sent");
     }
-    return endsWithinLine
-        ? LastRecordFinder.countEarlierLines(sent, schema)
-        : FilePrefixes.countLineBreaks(sent) + (Contents.isLineBreak(sent.lastByte()) ? 0 : 1);
+    return endsWithinLine ? LastRecordFinder.countEarlierLines(sent, schema) : countLines(sent);
+  }
+
+  private static long countLines(FileSummary file) throws IOException {
+    return FilePrefixes.countLineBreaks(file) + (Contents.isLineBreak(file.lastByte()) ? 0 : 1);
   }
 
   /** Ignores the inputs up to {@code sentSequence}, since which the file has been completed. */

@@ -232,6 +232,73 @@ class InputSelectionTest {
   }
 
   @Test
+  void continuationSkipsNoLinesOfAnotherFileAtTheSamePath() throws IOException {
+    sendFiles(writeFile("log", "1\n2\n"));
+    sendInterruptedFiles(1, writeFile("log", "1\n2\n3\nmistake\n"));
+    Path rotated = Files.move(writeFile("log", "1\n2\n3\n4\n"), directory.resolve("log.1"));
+    Path current = writeFile("log", "5\n");
+
+    assertThatThrownBy(() -> runCommand(List.of(current), 2L, ALL_LINES))
+        .hasMessageContaining("name it too");
+    assertThatThrownBy(() -> sendDirectory(2L, ALL_LINES))
+        .hasMessageContaining("starts with " + rotated);
+    runCommand(List.of(rotated, current), 2L, ALL_LINES);
+    sendDirectory(null, ALL_LINES);
+
+    assertThat(savedLines).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void continuationOfACompleteInputRefusesAFileWithOnlySkippedLines() throws IOException {
+    sendFiles(writeFile("log", "1\n2\n"));
+    sendFiles(writeFile("log", "1\n2\n3\n"));
+    writeFile("log", "4\n");
+
+    assertThatThrownBy(() -> sendDirectory(2L, ALL_LINES)).hasMessageContaining("first 2 lines");
+    writeFile("log", "1\n2\n3\n4\n");
+    sendDirectory(2L, ALL_LINES);
+
+    assertThat(savedLines).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void continuationSkipsAKnownFileThatHasMovedToOneOfItsPaths() throws IOException {
+    Path known = writeFile("known", "1\n");
+    sendFiles(known);
+    sendInterruptedFiles(1, writeFile("a", "2\n"), writeFile("b", "mistake\n"));
+    Files.move(known, directory.resolve("b"), StandardCopyOption.REPLACE_EXISTING);
+
+    sendDirectory(1L, ALL_LINES);
+
+    assertThat(savedLines).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sent", "edited", "linked", "later part"})
+  void deletedFragmentIsNotFoundInAnUnrelatedFile(String unrelatedKind) throws IOException {
+    Path unrelated = writeFile("a", "100\n101\n");
+    Path fragment = writeFile("c", "10");
+    if (unrelatedKind.equals("later part")) {
+      sendInterruptedFiles(1, writeFile("b", "2\n"), fragment, unrelated);
+    } else {
+      sendFiles(unrelated);
+      sendInterruptedFiles(1, writeFile("b", "2\n"), fragment);
+    }
+    if (unrelatedKind.equals("edited")) {
+      writeFile("a", "100\n102\n");
+    } else if (unrelatedKind.equals("linked")) {
+      Files.createLink(directory.resolve("d"), unrelated);
+    }
+    Files.delete(fragment);
+
+    InputNumbering numbering = createNumbering();
+    assertThat(
+            new InputSelector(InputFiles.listFiles(directory))
+                .findLinesOf(numbering.findResumableInput(), numbering))
+        .isNull();
+  }
+
+  @Test
   void fileOfAnAbandonedInputIsRefusedUnderAnyName() throws IOException {
     Path file = writeFile("a", "1\n2\n");
     sendDirectory(null, 1);
@@ -351,6 +418,10 @@ class InputSelectionTest {
 
   private void sendFiles(Path... files) throws IOException {
     runCommand(List.of(files), null, ALL_LINES);
+  }
+
+  private void sendInterruptedFiles(int lineCount, Path... files) throws IOException {
+    runCommand(List.of(files), null, lineCount);
   }
 
   private void sendDirectory(Long firstSequence, int maxLineCount) throws IOException {

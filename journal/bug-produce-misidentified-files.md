@@ -1,0 +1,31 @@
+# `produce` took one file for another when it continued an input
+
+Cases: produce-resends-unrelated-file, produce-skips-lines-of-rotated-log, produce-resumes-renumbered-input and
+produce-resends-file-without-line-break, from an independent model-run test.
+
+A new input identifies a file by its contents and its path, through the catalog. The code that continues an input had weaker rules of its own, although the history held the facts.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A finished file was saved again after a half-written one had been renamed or deleted | The fragment was a prefix of the finished file, which took its place and was then extended | `PartFinder` excludes a file that the catalog knows as longer, the files of other parts, and an ambiguous file of which only one line matches |
+| `--first-sequence` dropped the first lines of a rotated log | The count of skipped lines belonged to a path | The catalog decides what a changed file skips. Without a match, the command fails |
+| A stopped `--first-sequence` was resumed without `RetryGuard`, and saved shifted lines twice | The guard depended on the option | It depends on the stored first attempt. A file before the first one of the interrupted input is refused before anything is stored |
+| A file without a final line break was saved twice after a changed format | Retries with `OUTCOME_UNKNOWN` counted as not saved, so the catalog omitted the file | They count as possibly saved |
+
+## Rejected
+
+- Storing each part's inode and creation time: about 650 KB more for 32,768 files, near the limit of a history. Level 4 and moves between file systems would still need the rules above.
+- Moving new files behind the continued ones: `--first-sequence` numbers lines in the order of the command, and a corrected copy under another name must keep its position.
+- Comparing the retries at every resumption: a changed format would then stop an input that had passed the comparison. Once it has saved a new line, only the search for the event under its header continues.
+
+## Cost
+
+`--first-sequence` reads the files once more. It refuses a file whose skipped lines were edited.
+An extended input that stops again before it saves a line is guarded too, so a changed format then makes its resumption fail.
+
+The catalog no longer has the skipped lines of a complete input. If `--first-sequence` repeats one with a changed file, only the lines after them are compared.
+
+## Tests
+
+`InputSelectionTest` (`deletedFragmentIsNotFoundInAnUnrelatedFile`, `continuation*`), `ProduceCommandTest` (`renamedFragmentIsNotCompletedFromAFileThatWasSentBefore`,
+`interruptedFirstSequenceStaysGuardedWithoutTheOption`) and `ChangedSourceRetryTest.fileWithoutAFinalLineBreakIsKnownAfterItsRetriesGotUnknownOutcomes`.
