@@ -26,4 +26,4 @@ So `replace(s, '&', '&amp;')` has that cost too, in a newly deployed component.
 
 **Open.** One entry's strings that a worker reads still form one chunk. A call that 0.4.0 deployed cannot fail, so one event can still exhaust a heap with it.
 
-**Tests.** `ReplaceGrowthTest`, `SlicedEvaluationTest`, and the expected failure `expanded-records-end-ingest-nodes`.
+**Tests.** `ReplaceGrowthTest`, `SlicedEvaluationTest`, and the expected failures `expanded-records-end-ingest-nodes` and `released-replace-ends-ingest-nodes`.

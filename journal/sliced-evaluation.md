@@ -22,3 +22,10 @@ Slices are combined whenever a combiner can, because their records could be far 
 **Checks.** With every span forced into slices, `PlannedExecutionTest` matched the oracle on 8 seeds of each scenario.
 
 **Cost.** A span beyond the limit loses the work up to it, and its feeds no longer share their components. Time is not bounded: an entry that computes GBs occupies its thread for seconds.
+
+`FeedBenchmark` shows no cost for other spans. The server's nanoseconds for each event, in three runs beside the earlier code on a shared machine:
+
+| Workload | Before | After |
+|---|---|---|
+| `main` | 14.4, 14.8, 14.3 | 14.2, 14.1, 14.2 |
+| `pivara` | 113.8, 113.7, 124.3 | 113.6, 113.0, 123.5 |
