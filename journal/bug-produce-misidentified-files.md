@@ -21,7 +21,6 @@ A new input identifies a file by its contents and its path, through the catalog.
 ## Cost
 
 `--first-sequence` reads the files once more. It refuses a file whose skipped lines were edited.
-An extended input that stops again before it saves a line is guarded too, so a changed format then makes its resumption fail.
 
 The catalog no longer has the skipped lines of a complete input. If `--first-sequence` repeats one with a changed file, only the lines after them are compared.
 

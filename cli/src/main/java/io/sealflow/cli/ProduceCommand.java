@@ -52,6 +52,9 @@ final class ProduceCommand implements Callable<Integer> {
     HEADER_AND_RETRIES
   }
 
+  /** An input whose lines all have their outcomes. */
+  private record SentInput(Input input, InputSelection selection, List<LastRecord> lastRecords) {}
+
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions clusterOptions;
 
@@ -142,15 +145,10 @@ final class ProduceCommand implements Callable<Integer> {
           numbering.acceptUnknownFiles();
         }
         InputSender sender = new InputSender(rejections, spec.commandLine().getErr());
-        finishInterruptedInput(selector, numbering, producer, sender);
-        InputSelection selection = selectLines(selector, numbering, producer);
-        long sequence =
-            chooseFirstSequence(numbering, selection, producer.getLastSavedSequence() + 1);
-        GuardMode guardMode = chooseGuardMode(numbering, sequence, producer, options);
-        Input input = beginInput(numbering, selection, sequence, producer);
-        sender.setInputImmutable(options.isInputImmutable());
-        List<LastRecord> lastRecords =
-            sendGuardedInput(selection, producer, input, sender, numbering, guardMode);
+        SentInput sent =
+            finishInterruptedInput(selector, numbering, producer, sender)
+                ? null
+                : sendUnsentLines(selector, numbering, producer, sender, options);
         if (sealsAll) {
           producer.sealAll().join();
         } else if (sealTime != null) {
@@ -162,9 +160,11 @@ final class ProduceCommand implements Callable<Integer> {
                 "%d saved, %d already saved, %d rejected%n",
                 sender.getSavedCount(), sender.getDuplicateCount(), rejections.getCount());
         boolean hasOnlyConflicts = sender.hasConflict() && sender.getDuplicateCount() == 0;
-        if (!hasOnlyConflicts
-            || !numbering.forgetConflictingInput(input, producer.getLastSavedSequence() + 1)) {
-          completeInput(numbering, input, selection, lastRecords, producer);
+        if (sent != null
+            && (!hasOnlyConflicts
+                || !numbering.forgetConflictingInput(
+                    sent.input, producer.getLastSavedSequence() + 1))) {
+          completeInput(numbering, sent.input, sent.selection, sent.lastRecords, producer);
         }
         if (rejections.getCount() > 0) {
           throw new CommandException(
@@ -173,6 +173,23 @@ final class ProduceCommand implements Callable<Integer> {
       }
     }
     return ExitStatus.SUCCESS;
+  }
+
+  private SentInput sendUnsentLines(
+      InputSelector selector,
+      InputNumbering numbering,
+      ConnectorProducer producer,
+      InputSender sender,
+      ProducerOptions options)
+      throws IOException {
+    InputSelection selection = selectLines(selector, numbering, producer);
+    long sequence = chooseFirstSequence(numbering, selection, producer.getLastSavedSequence() + 1);
+    GuardMode guardMode = chooseGuardMode(numbering, sequence, producer, options);
+    Input input = beginInput(numbering, selection, sequence, producer);
+    sender.setInputImmutable(options.isInputImmutable());
+    List<LastRecord> lastRecords =
+        sendGuardedInput(selection, producer, input, sender, numbering, guardMode);
+    return new SentInput(input, selection, lastRecords);
   }
 
   /** A skipped sequence number cannot be used later, so lost events must be sent first. */
@@ -215,8 +232,11 @@ final class ProduceCommand implements Callable<Integer> {
     return files;
   }
 
-  /** The lines that the files have gained since an interruption then form a second input. */
-  private void finishInterruptedInput(
+  /**
+   * Returns true if the finished input has been extended to all files of this command. Otherwise,
+   * the lines that the files have gained since the interruption form a second input.
+   */
+  private boolean finishInterruptedInput(
       InputSelector selector,
       InputNumbering numbering,
       ConnectorProducer producer,
@@ -225,7 +245,7 @@ final class ProduceCommand implements Callable<Integer> {
     Input interrupted = isNewInput || firstSequence != null ? null : numbering.findResumableInput();
     if (interrupted == null
         || Objects.equals(interrupted.fingerprint(), selector.selectAll().fingerprint())) {
-      return;
+      return false;
     }
     InputSelection selection = selector.findLinesOf(interrupted, numbering);
     if (selection != null) {
@@ -241,7 +261,7 @@ final class ProduceCommand implements Callable<Integer> {
             selection,
             sendInput(selection, producer, input, sender, guardMode),
             producer);
-        return;
+        return Objects.equals(selection.fingerprint(), selector.selectAll().fingerprint());
       } catch (InputFormatException failure) {
         // No attempt has passed this part, so a longer one, which may close a quote, shifts no
         // line.
@@ -249,8 +269,11 @@ final class ProduceCommand implements Callable<Integer> {
         if (selection == null) {
           throw failure;
         }
+        numbering.extendInput(selection);
+        sender.resetDuplicateCount();
       }
     }
+    return false;
   }
 
   private static void completeInput(

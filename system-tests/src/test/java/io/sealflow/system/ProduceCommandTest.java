@@ -208,9 +208,22 @@ class ProduceCommandTest {
     assertThat(runProduce("renamed", directory).error()).contains("not closed");
     Files.move(writeFile("c.csv.part", "id\n\"13\"\n"), directory.resolve("c.csv"));
 
-    assertThat(runProduce("renamed", directory).status()).isZero();
+    assertThat(runProduce("renamed", directory).output())
+        .startsWith("1 saved, 1 already saved, 0 rejected");
 
     assertThat(readIds("renamed")).containsExactly(11L, 12L, 13L);
+  }
+
+  @Test
+  void extendedInputCountsEachLineOnce() throws Exception {
+    writeFile("a.csv", "id\n1\n");
+    writeFile("b.csv", "id\n2\n\"3");
+    assertThat(runProduce("globbed", directory, "--producer=counted").error())
+        .contains("not closed");
+    writeFile("b.csv", "id\n2\n\"3\"\n");
+
+    assertThat(runProduce("globbed", directory, "--producer=counted").output())
+        .startsWith("1 saved, 2 already saved, 0 rejected");
   }
 
   /** The last record of {@code lines} repeats a saved event under an unused number. */

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -189,6 +190,34 @@ class RepeatedInputTest {
                 .filter(row -> row.getFirst().equals(-1L))
                 .count())
         .isEqualTo(LINE_COUNT - rejections.getFirst().size());
+  }
+
+  @Test
+  void inputThatIsExtendedAfterAnUnclosedQuoteRecomputesItsLateLines() throws Exception {
+    String text =
+        Arrays.stream(drawTimes(new Random(1)))
+            .mapToObj(time -> "-2," + time + "\n")
+            .collect(Collectors.joining("", "id,time\n", "-2,\"" + LINE_COUNT));
+    Path file = Files.writeString(directory.resolve("extended.csv"), text);
+    Path rejected = directory.resolve("extended.jsonl");
+    Object[] arguments = {
+      "produce",
+      "events",
+      file,
+      "--producer=extended",
+      "--max-lateness=1s",
+      "--rejected",
+      rejected,
+      "--cluster",
+      directory.resolve("cluster")
+    };
+    assertThat(CommandResult.execute(arguments).error()).contains("not closed");
+    int lateCount = Files.readAllLines(rejected).size();
+    Files.writeString(file, text + "\"\n");
+
+    assertThat(CommandResult.execute(arguments).output())
+        .startsWith("1 saved, %d already saved".formatted(LINE_COUNT - lateCount));
+    assertThat(Files.readString(rejected).contains("OUTCOME_UNKNOWN")).isFalse();
   }
 
   @ParameterizedTest

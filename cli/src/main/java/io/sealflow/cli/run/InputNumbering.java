@@ -178,6 +178,28 @@ public final class InputNumbering {
     return input;
   }
 
+  /**
+   * Gives the resumable input the lines of {@code selection}, which start with all that it has
+   * sent, for the next change of the history. It keeps its attempts, which determine its late
+   * lines.
+   */
+  public void extendInput(InputSelection selection) {
+    Input input = Objects.requireNonNull(findResumableInput());
+    inputs.removeLast();
+    int equalIndex = findIndex(selection.fingerprint(), input.firstSequence());
+    if (equalIndex >= 0) {
+      inputs.remove(equalIndex);
+    }
+    inputs.add(
+        new Input(
+            selection.fingerprint(),
+            input.firstSequence(),
+            false,
+            input.startMillis(),
+            input.attempts(),
+            selection.getFileSet()));
+  }
+
   /** Returns whether no other events than the lines of {@code input} have had their numbers. */
   public static boolean ownsSequences(InputHistory history, Input input) {
     return (input.isComplete()

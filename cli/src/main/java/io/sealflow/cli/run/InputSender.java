@@ -248,7 +248,7 @@ public final class InputSender {
     }
     buffer.flush();
     if (failure != null) {
-      sender.join().awaitOutcomes();
+      finishSender(sender.join());
       throw failure;
     }
   }
@@ -272,7 +272,12 @@ public final class InputSender {
   }
 
   public long getDuplicateCount() {
-    return duplicateCount.get();
+    return Math.max(0, duplicateCount.get());
+  }
+
+  /** Declares that all lines so far are sent again, and must not count a second time. */
+  public void resetDuplicateCount() {
+    duplicateCount.set(-savedCount.get());
   }
 
   private void addProgress(int rowCount) {
