@@ -9,11 +9,14 @@ import io.sealflow.engine.PipelineCompiler;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.ArchiveConfiguration;
+import io.sealflow.protocol.archive.ArchiveMessages.CheckpointTask;
+import io.sealflow.protocol.archive.ArchiveMessages.Upload;
 import io.sealflow.protocol.archive.SourceHistory;
 import io.sealflow.protocol.batch.EncodedBatch;
 import io.sealflow.protocol.id.LogGroup;
 import io.sealflow.protocol.id.LogId;
 import io.sealflow.protocol.log.LogEntry;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.simulator.SimulatedObjectStore;
 import io.sealflow.simulator.Simulation;
@@ -84,6 +87,42 @@ class RestoredPipelineTest extends PoisonFixture {
         .containsExactlyInAnyOrderElementsOf(
             LongStream.range(0, 30).filter(id -> id != POISON_ID).boxed().toList());
     assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+  }
+
+  /** Without an archived checkpoint, the replicas start on output that follows the record. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SEAL", "ORDER"})
+  void skipWithoutArchivedCheckpointIsRestoredOntoOtherWorkers(Placement placement) {
+    nodes = new ArrayList<>(new ClusterLayout(3, 3, 6).createNodes());
+    startCluster(1, createBundle(placement, 1));
+    simulation.getNetwork().setFilter((_, _, message) -> !isCheckpointTask(message));
+    REMAINING_FAILURES.set(100);
+    openProducer();
+    sendHour(0);
+    sendHour(1);
+    skipRecord();
+    await(admin.createRestorePoint(TIMEOUT));
+    assertThat(await(new Archive(store).readLatestRestorePoint()).checkpoints()).isEmpty();
+
+    PoisonDecisions stored =
+        PoisonDecisions.streamActive(cluster.getMetadata()).findFirst().orElseThrow();
+    List<Integer> lostIds = cluster.getMetadata().getShardNodes(stored.stage(), stored.shard());
+    nodes.removeIf(node -> lostIds.contains(node.id()));
+    simulation.getNetwork().setFilter((_, _, _) -> true);
+    restartCluster(true);
+    lostIds.forEach(id -> simulation.getNode(id).crash());
+    openProducer();
+    sendHour(2);
+
+    assertThat(getAlarms()).isEmpty();
+    assertThat(readColumn("subject.out", "id"))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, 30).filter(id -> id != POISON_ID).boxed().toList());
+    assertThat(readColumn("errors", "code")).containsExactly("POISON_RECORD");
+  }
+
+  private static boolean isCheckpointTask(Object message) {
+    return message instanceof Upload upload && upload.task() instanceof CheckpointTask;
   }
 
   @Test

@@ -19,7 +19,7 @@ enum RestoreOutcome {
           DROPPED;
       // These name the lost cluster, its nodes or its sessions.
       case CLUSTER_IDENTITY, WRITTEN_LOG, SHARD_PLACEMENT, RESHARDING -> TRANSLATED;
-      case PRODUCER_INPUTS, PRODUCER_OPENING -> TRANSLATED;
+      case PRODUCER_INPUTS, PRODUCER_OPENING, POISON_DECISIONS -> TRANSLATED;
       // No point is captured during a switch. Before that, a replacement continues or times out.
       case DEPLOYMENT,
           BUNDLE_CHUNK,
@@ -30,8 +30,7 @@ enum RestoreOutcome {
           REPLACEMENT,
           HANDOVER,
           STAGE_HANDOVER,
-          HELD_SOURCES,
-          POISON_DECISIONS ->
+          HELD_SOURCES ->
           KEPT;
       // The restore adds a pending resend for each member, and a delay for the absent ones.
       case PRODUCER_SET,

@@ -25,6 +25,7 @@ import io.sealflow.protocol.metadata.NodeRecord;
 import io.sealflow.protocol.metadata.PendingDownloads;
 import io.sealflow.protocol.metadata.PendingResend;
 import io.sealflow.protocol.metadata.PipelineVersions;
+import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.ProducerInputs;
 import io.sealflow.protocol.metadata.ProducerOpening;
 import io.sealflow.protocol.metadata.ProducerRecord;
@@ -64,6 +65,7 @@ final class RestoredMetadata {
   private final EventLoop loop;
   private final Map<LogId, Long> logEnds = new HashMap<>();
   private final Map<Long, Long> restoredWriterIds = new HashMap<>();
+  private final Map<RecordKey, List<Integer>> shardNodes = new HashMap<>();
   private final Map<RecordKey, MetadataSnapshot.Entry> entries = new TreeMap<>();
 
   /** For each role, the number of replicas on each node that has any. */
@@ -144,13 +146,8 @@ final class RestoredMetadata {
       // The recovery of the log then records where the session of a running input has ended.
       case ProducerInputs inputs -> inputs.withWriterId(restoreWriterId(inputs.writerId()));
       case ShardPlacement placement ->
-          new ShardPlacement(
-              placement.stage(),
-              placement.shard(),
-              selectNodes(
-                  placement.nodes(),
-                  NodeRole.WORKER,
-                  node -> matchesStage(node, placement.stage())));
+          new ShardPlacement(placement.stage(), placement.shard(), selectShardNodes(placement));
+      case PoisonDecisions decisions -> restoreDecisions(decisions);
       case Resharding resharding ->
           resharding.phase().isFinished()
               ? resharding
@@ -163,6 +160,26 @@ final class RestoredMetadata {
               new SessionToken(token.epoch(), loop.getRandom().nextLong(), token.sourceVersion()));
       default -> throw new IllegalStateException("no translation of " + record.getKey());
     };
+  }
+
+  /** Selects once for each shard. */
+  private List<Integer> selectShardNodes(ShardPlacement placement) {
+    return shardNodes.computeIfAbsent(
+        placement.getKey(),
+        _ ->
+            selectNodes(
+                placement.nodes(), NodeRole.WORKER, node -> matchesStage(node, placement.stage())));
+  }
+
+  /**
+   * The point's output and checkpoints agree with its decisions, so no restored replica has
+   * processed one of their records. Otherwise each would wait for the checkpoint of a peer.
+   */
+  private PoisonDecisions restoreDecisions(PoisonDecisions decisions) {
+    ShardPlacement placement =
+        archived.getRecord(
+            ShardPlacement.getKey(decisions.stage(), decisions.shard()), ShardPlacement.class);
+    return placement == null ? decisions : decisions.withStoppedNodes(selectShardNodes(placement));
   }
 
   /** A recovery ends a producer's open log, because its replicas must derive the final state. */

@@ -117,6 +117,27 @@ public record PoisonDecisions(
     return stored == null ? List.of() : stored.inheritedSkips;
   }
 
+  /**
+   * Returns a copy in which each decision has the {@link Decision#stoppedNodes} {@code nodeIds}.
+   */
+  public PoisonDecisions withStoppedNodes(List<Integer> nodeIds) {
+    List<Decision> changed =
+        decisions.stream()
+            .map(
+                each ->
+                    new Decision(
+                        each.record,
+                        nodeIds,
+                        each.correction,
+                        each.skipPoint,
+                        each.isSingleRecord,
+                        each.countPoint,
+                        each.mayBeCommitted,
+                        each.outputEnds))
+            .toList();
+    return new PoisonDecisions(stage, shard, changed, inheritedSkips);
+  }
+
   /** Returns the records of the active version's shards, including those that were resharded. */
   public static Stream<PoisonDecisions> streamActive(ClusterMetadata metadata) {
     return metadata.getRecords(RecordKey.Kind.POISON_DECISIONS, PoisonDecisions.class).stream()
