@@ -19,11 +19,13 @@ Found by an independent model-run test.
 
 **Cost.** Such a call is evaluated even if nothing reads it, and the analysis treats it as able to fail.
 
-**Nested calls.** A literal of up to eight times the target's length was exempt, but such factors multiply, also across components. Every call that can lengthen its string is now checked.
-So `replace(s, '&', '&amp;')` has that cost too, in a newly deployed component.
+**A fix of nested calls was undone.** A literal of up to eight times the target's length is exempt, but such factors multiply, also across components. So every call that can lengthen its string was checked.
+An independent model-run test then found that `replace(s, '&', 'and')` moved a threshold from `none` to `order`, and that renaming its map or changing its constant was refused. Checking only nested calls would do the same to HTML escaping.
+A fix needs a failure that the analysis and the comparison of versions can ignore.
 
 **Many events of one entry.** 2,000 events of 4 million computed characters each ended the nodes, although a filter dropped them all. They are now [evaluated in slices](sliced-evaluation.md).
 
-**Open.** One entry's strings that a worker reads still form one chunk. A call that 0.4.0 deployed cannot fail, so one event can still exhaust a heap with it.
+**Open.** One entry's strings that a worker reads still form one chunk. A call that 0.4.0 deployed cannot fail, nor can nested calls with short literals, so one event can still exhaust a heap with them.
+The search for calls still takes a comment such as `--replace (see the runbook)` for one.
 
-**Tests.** `ReplaceGrowthTest`, `SlicedEvaluationTest`, and the expected failures `expanded-records-end-ingest-nodes` and `released-replace-ends-ingest-nodes`.
+**Tests.** `ReplaceGrowthTest` with two expected failures, `SlicedEvaluationTest`, and the expected failures `expanded-records-end-ingest-nodes` and `released-replace-ends-ingest-nodes`.
