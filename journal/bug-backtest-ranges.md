@@ -25,3 +25,16 @@ The uploader now keeps the times that are over a minute ahead of its clock as se
 Objects from before feature level 5, and events that were truncated before the archive was set, still count with their maximum.
 
 Test: `SourceHistoryTest.expiredFutureEventsLeaveTheTimesBetweenThemComplete`.
+
+## Windows of another time were emitted in part
+
+If the backtest sealed an ended source on another time than the cluster, `--from` omitted events but no window. An omitted event can belong to any window of that time, so none closes now without `--seal-all`, as was already so with `--to`.
+
+Test: `BacktestTest.fromLeavesTheWindowsOfAnotherTimeOpen`.
+
+## A backtest used the zone rules of its own JDK
+
+With another time zone database, the deployed pipeline got other local windows. The jar with the stored rules then differed too, so the backtest ignored the cluster's skips and the deployed rule version.
+It now takes the archived rules of each zone, and the archived jars if only their zone rules differ. This costs one more planning if the rules differ.
+
+Tests: `BacktestTest.usesTheDeployedRulesOfATimeZone` and `BacktestSkipTest.skipsApplyIfOnlyTheZoneRulesOfTheJarsDiffer`.

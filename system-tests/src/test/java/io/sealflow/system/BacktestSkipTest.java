@@ -15,6 +15,7 @@ import io.sealflow.cli.backtest.Backtest;
 import io.sealflow.cli.backtest.EventSelection;
 import io.sealflow.objectstore.ObjectStores;
 import io.sealflow.objectstore.S3Settings;
+import io.sealflow.operators.guard.StoredZoneRules;
 import io.sealflow.planner.Bundles;
 import io.sealflow.protocol.archive.Archive;
 import io.sealflow.protocol.archive.SourceHistory;
@@ -27,6 +28,7 @@ import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.seal.SealMap;
 import io.sealflow.protocol.topology.Bundle;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -36,6 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -92,9 +97,23 @@ class BacktestSkipTest {
   @ParameterizedTest
   @EnumSource
   void skippedRecordsGoToErrors(Skip skip) throws IOException {
+    checkSkips(skip, BUNDLE);
+  }
+
+  @Test
+  void skipsApplyIfOnlyTheZoneRulesOfTheJarsDiffer() throws IOException {
+    var jar = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(jar)) {
+      zip.putNextEntry(new ZipEntry("META-INF/sealflow/zone-rules"));
+      zip.write(StoredZoneRules.readLocalRules(false).encode());
+    }
+    checkSkips(Skip.EQUAL_RECORDS, BUNDLE.withJars(List.of(jar.toByteArray())));
+  }
+
+  private void checkSkips(Skip skip, Bundle deployed) throws IOException {
     try (ObjectStore store =
         ObjectStores.open("file://" + directory.resolve("archive"), S3Settings.DEFAULT)) {
-      ArchiveBuilder builder = new ArchiveBuilder(store, BUNDLE);
+      ArchiveBuilder builder = new ArchiveBuilder(store, deployed);
       long[] ids = {1, POISON_ID, 2, POISON_ID, 3};
       Batch events = Batch.of(ids.length, Column.of(FieldType.INT64, ids));
       builder.addIncrement(0, SealMap.EMPTY, List.of(builder.writeEvents(0, List.of(events))));

@@ -5,7 +5,9 @@ import static io.sealflow.system.CardEvents.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.FieldType;
+import io.sealflow.columnar.time.StoredZone;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
 import io.sealflow.objectstore.ObjectStores;
 import io.sealflow.objectstore.S3Settings;
 import io.sealflow.planner.Bundles;
@@ -37,10 +39,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs {@code sealflow run --archive} over archives that an {@link ArchiveBuilder} writes. */
 class BacktestTest {
   private static final String PIPELINE = CardEvents.createPipeline(3, "second");
+  private static final String TWO_TIMES =
+      """
+      pipeline: days
+      sources:
+        events:
+          fields: {time: {type: timestamp, precision: ms}, paid_time: {type: timestamp, precision: ms}}
+          derived: {day: "window(paid_time, '1d', 'Asia/Tokyo')"}
+          seal: [%s]
+      components:
+        counts: {type: aggregate, input: events, by: [%<s], compute: {n: count(*)}}
+      sinks: [counts]
+      """;
   private static final int HOUR_COUNT = 8;
 
   /** The cluster has closed half of the last hour. */
@@ -152,6 +167,41 @@ class BacktestTest {
       expected.add("{\"period\":\"%s\",\"n\":%d}".formatted(Instant.ofEpochMilli(start), count));
     }
     assertThat(readSorted("counts")).isEqualTo(expected);
+  }
+
+  @Test
+  void fromLeavesTheWindowsOfAnotherTimeOpen() throws IOException {
+    writeTwoTimes(createBundle(TWO_TIMES.formatted("time")));
+    String pipeline = TWO_TIMES.formatted("day");
+    String from = "--from=2026-01-01T01:00:00Z";
+
+    assertThat(runBacktest(pipeline, from).error()).contains("not closed", "--seal-all");
+    assertThat(readSorted("counts")).isEmpty();
+    assertThat(runBacktest(pipeline, from, "--seal-all").status()).isZero();
+    assertThat(readSorted("counts")).containsExactly("{\"day\":\"2025-12-31T15:00:00Z\",\"n\":1}");
+    assertThat(runBacktest(pipeline, "--from=2026-01-01T00:00:00Z").status()).isZero();
+    assertThat(readSorted("counts")).containsExactly("{\"day\":\"2025-12-31T15:00:00Z\",\"n\":2}");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void usesTheDeployedRulesOfATimeZone(RuleVersion rules) throws IOException {
+    String pipeline = TWO_TIMES.formatted("day");
+    var oneHourAhead = new StoredZone("Asia/Tokyo", "3600");
+    var files = new PipelineFiles("pipeline.yaml", pipeline, Map.of(), rules);
+    writeTwoTimes(Bundles.create(files.addZones(List.of(oneHourAhead)), List.of(), Map.of()));
+
+    assertThat(runBacktest(pipeline).status()).isZero();
+    assertThat(readSorted("counts")).containsExactly("{\"day\":\"2025-12-31T23:00:00Z\",\"n\":2}");
+  }
+
+  /** Archives an ended source with two events of one day. */
+  private void writeTwoTimes(Bundle bundle) {
+    var builder = new ArchiveBuilder(store, bundle);
+    Column times = Column.of(FieldType.TIMESTAMP, new long[] {START, START + 2 * HOUR});
+    List<Batch> batches = List.of(Batch.of(2, times, times));
+    builder.addIncrement(0, SealMap.FULL, List.of(builder.writeEvents(0, batches)));
+    builder.writeRestorePoint(SourceHistory.NO_MISSING_EVENT);
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.sealflow.cli.backtest;
 
 import io.sealflow.migration.LegacyBundles;
 import io.sealflow.model.RuleVersion;
+import io.sealflow.model.load.PipelineFiles;
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.plan.StoredPlans;
 import io.sealflow.planner.Bundles;
 import io.sealflow.planner.change.DeployedPrecisions;
@@ -14,8 +16,11 @@ import io.sealflow.protocol.env.ObjectStoreException;
 import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.topology.Bundle;
 import io.sealflow.protocol.topology.Source;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 
 /** The deployed pipeline and its sources, as of the latest restore point of an archive. */
@@ -48,24 +53,46 @@ public record ArchivedPipeline(RestorePoint point, ClusterMetadata metadata) {
   }
 
   /**
-   * Plans {@code bundle} with the archived precisions. If it is the archived pipeline, it also gets
-   * the rules of the release that deployed that, which decide ties.
+   * Plans {@code loaded} with the archived precisions and time zones. If it is the archived
+   * pipeline, it also gets the rules of the release that deployed that, which decide ties.
    */
-  Bundle inheritRules(Bundle bundle) {
+  Bundle inheritRules(Bundle loaded) {
     Bundle deployed = decodeBundle();
+    List<byte[]> jars =
+        ComponentJars.areEqualApartFromZoneRules(deployed.jars(), loaded.jars())
+            ? deployed.jars()
+            : loaded.jars();
+    Bundle bundle = inheritZones(deployed, loaded, jars);
     Bundle inherited = DeployedPrecisions.inheritPrecisions(deployed, getSources(), bundle);
     RuleVersion rules = StoredPlans.readRules(deployed);
     // The plan of bundle is readable only with the exemptions by which it was loaded.
     Bundle withDeployedOptions =
         StoredPlans.withMillisecondNames(
-                new Bundle(
-                    bundle.pipelineText(), bundle.tables(), bundle.jars(), deployed.options()),
+                new Bundle(bundle.pipelineText(), bundle.tables(), jars, deployed.options()),
                 StoredPlans.readMillisecondNames(bundle))
             .withPlan(Objects.requireNonNull(bundle.plan()));
     return rules != RuleVersion.CURRENT
             && RetentionChanges.areEqualApartFromRetention(deployed, withDeployedOptions)
         ? Bundles.planBundle(inherited, rules)
         : inherited;
+  }
+
+  /** Plans {@code loaded} with {@code jars}, and with the deployed rules of its time zones. */
+  private static Bundle inheritZones(Bundle deployed, Bundle loaded, List<byte[]> jars) {
+    Map<String, byte[]> tables = new TreeMap<>(loaded.tables());
+    tables.replaceAll(
+        (name, contents) ->
+            name.startsWith(PipelineFiles.ZONE_PREFIX)
+                ? deployed.tables().getOrDefault(name, contents)
+                : contents);
+    boolean isUnchanged =
+        Arrays.deepEquals(jars.toArray(), loaded.jars().toArray())
+            && tables.keySet().stream()
+                .allMatch(name -> Arrays.equals(tables.get(name), loaded.tables().get(name)));
+    return isUnchanged
+        ? loaded
+        : Bundles.planBundle(
+            new Bundle(loaded.pipelineText(), tables, jars, loaded.options()), RuleVersion.CURRENT);
   }
 
   /** Returns the archived source that has the name of {@code declared}. */

@@ -1,5 +1,6 @@
 package io.sealflow.cli.backtest;
 
+import io.sealflow.operators.custom.ComponentJars;
 import io.sealflow.protocol.engine.Callback;
 import io.sealflow.protocol.engine.CallbackFilter;
 import io.sealflow.protocol.id.PoisonRecord;
@@ -7,7 +8,6 @@ import io.sealflow.protocol.metadata.ClusterMetadata;
 import io.sealflow.protocol.metadata.PoisonDecisions;
 import io.sealflow.protocol.metadata.PoisonDecisions.Decision;
 import io.sealflow.protocol.topology.Bundle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,7 +22,7 @@ record ArchivedSkips(List<PoisonRecord> decidedSkips, List<PoisonRecord> repeate
   /** Returns no skips unless {@code bundle} has the deployed jars; others may be corrected. */
   static ArchivedSkips select(ClusterMetadata metadata, Bundle bundle) {
     List<PoisonDecisions> stored =
-        Arrays.deepEquals(metadata.decodeBundle().jars().toArray(), bundle.jars().toArray())
+        ComponentJars.areEqualApartFromZoneRules(metadata.decodeBundle().jars(), bundle.jars())
             ? PoisonDecisions.streamActive(metadata).toList()
             : List.of();
     return new ArchivedSkips(

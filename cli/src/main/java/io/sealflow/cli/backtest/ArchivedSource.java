@@ -31,6 +31,7 @@ final class ArchivedSource {
   private final SourceHistory history;
   private final SealMap closed;
   private final EventSelection selection;
+  private final boolean omitsEarlierEvents;
   private final SourceLayout layout;
   private final Queue<SourceHistory.PageRef> unreadPages = new ArrayDeque<>();
   private final Queue<SourceHistory.Increment> increments = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class ArchivedSource {
     this.history = history;
     this.closed = closed;
     this.selection = hasEventTime() ? selection : selection.omitTimeRange();
+    omitsEarlierEvents = hasEventsBefore(history, this.selection.fromMillis());
     declared.schema().fields().forEach(this::checkField);
     checkCompleteness();
     layout = new SourceLayout(stored.schema(), declared.schema());
@@ -77,18 +79,18 @@ final class ArchivedSource {
    * if it omits none before its start, or if that seal is on another time.
    */
   @Nullable Long findLastOmittedTime() {
-    long fromMillis = selection.fromMillis();
-    boolean hasEarlierEvents =
-        history.maxMissingTimeMillis() != SourceHistory.NO_MISSING_EVENT
+    return omitsEarlierEvents && Objects.equals(findTimeField(stored), findTimeField(declared))
+        ? selection.fromMillis() - 1
+        : null;
+  }
+
+  private static boolean hasEventsBefore(SourceHistory history, long fromMillis) {
+    return fromMillis != SealMap.OPEN
+        && (history.maxMissingTimeMillis() != SourceHistory.NO_MISSING_EVENT
             || history.pages().stream().anyMatch(page -> page.minTimeMillis() < fromMillis)
             || history.recent().stream()
                 .flatMap(increment -> increment.objects().stream())
-                .anyMatch(object -> object.minTimeMillis() < fromMillis);
-    return fromMillis != SealMap.OPEN
-            && hasEarlierEvents
-            && Objects.equals(findTimeField(stored), findTimeField(declared))
-        ? fromMillis - 1
-        : null;
+                .anyMatch(object -> object.minTimeMillis() < fromMillis));
   }
 
   /** Returns the next increment, or null after the last. May wait for a page of {@code archive}. */
@@ -145,7 +147,10 @@ final class ArchivedSource {
     }
     SealMap converted = region.intersect(SealMap.ofAllKeys(selection.toMillis()));
     if (!Objects.equals(findTimeField(stored), findTimeField(declared))) {
-      converted = converted.mapTimes(time -> time == SealMap.CLOSED ? time : SealMap.OPEN);
+      // An omitted event may belong to any window of the other time.
+      boolean isIncomplete = omitsEarlierEvents && seal.isTimed();
+      converted =
+          converted.mapTimes(time -> time == SealMap.CLOSED && !isIncomplete ? time : SealMap.OPEN);
     }
     if (!getKeyNames(stored).equals(getKeyNames(declared))) {
       converted = SealMap.ofAllKeys(converted.getMinTime());

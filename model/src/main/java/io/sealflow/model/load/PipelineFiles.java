@@ -24,7 +24,7 @@ public record PipelineFiles(
     RuleVersion rules,
     Set<String> millisecondNames) {
   /** Starts the name under which {@code tables} has the rules of a time zone. */
-  static final String ZONE_PREFIX = "zone:";
+  public static final String ZONE_PREFIX = "zone:";
 
   /** Creates files to which the current rules apply. */
   public PipelineFiles(String fileName, String text, Map<String, byte[]> tables) {

@@ -131,6 +131,18 @@ public final class ComponentJars extends ClassLoader implements StoredZoneRules.
         : jars;
   }
 
+  /** Returns whether both lists have the same jars, apart from that of {@link #addZoneRules}. */
+  public static boolean areEqualApartFromZoneRules(List<byte[]> first, List<byte[]> second) {
+    return Arrays.deepEquals(omitZoneRules(first).toArray(), omitZoneRules(second).toArray());
+  }
+
+  private static List<byte[]> omitZoneRules(List<byte[]> jars) {
+    return !jars.isEmpty()
+            && readJars(List.of(jars.getLast())).entries.keySet().equals(Set.of(ZONE_RULES_FILE))
+        ? jars.subList(0, jars.size() - 1)
+        : jars;
+  }
+
   static List<byte[]> addZoneRules(List<byte[]> jars, StoredZoneRules rules) {
     ByteArrayOutputStream jar = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(jar)) {
