@@ -29,6 +29,8 @@ class Product:
             self.get_java_tool("java"),
             *("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"),
             *("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx768m"),
+            # By default, the JVM writes its warnings to the standard output, which carries the results.
+            *("-Xlog:disable", "-Xlog:all=warning:stderr"),
             *("-cp", f"{class_directory}:{self._get_class_path()}", class_name),
         ]
 

@@ -118,6 +118,7 @@ class ClusterCommandTest {
     Process launcher =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xlog:disable",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName(),

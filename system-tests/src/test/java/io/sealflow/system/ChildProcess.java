@@ -44,6 +44,10 @@ final class ChildProcess implements AutoCloseable {
         "-XX:+UseSerialGC",
         "-XX:TieredStopAtLevel=1",
         "-Xmx512m",
+        // By default, the JVM writes its warnings to the standard output, which tests parse.
+        "-Xlog:disable",
+        "-Xlog:all=warning:stderr",
+        "-XX:-UsePerfData",
         "-cp",
         System.getProperty("java.class.path"),
         mainClass);

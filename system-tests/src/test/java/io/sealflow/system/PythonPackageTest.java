@@ -24,7 +24,7 @@ class PythonPackageTest {
         .environment()
         .put(
             "SEALFLOW_COMMAND",
-            "'%s/bin/java' --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -cp '%s' %s"
+            "'%s/bin/java' --enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1 -Xlog:disable -Xlog:all=warning:stderr -cp '%s' %s"
                 .formatted(
                     System.getProperty("java.home"),
                     System.getProperty("java.class.path"),

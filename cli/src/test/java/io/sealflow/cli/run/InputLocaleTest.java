@@ -42,6 +42,7 @@ class InputLocaleTest {
     var builder =
         new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
+            "-Xlog:disable",
             "-cp",
             System.getProperty("java.class.path"),
             InputLocaleTest.class.getName(),
