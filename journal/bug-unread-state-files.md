@@ -12,3 +12,9 @@ A file that has left the checkpoint is skipped, so a pass does not follow a busy
 **Cost.** Those reads, on the event loop.
 
 **Test.** `StoredStateFaultTest.filesThatNobodyReadsAreRepaired`.
+
+## Open: a controller's files
+
+An independent model-run test flipped bytes in a running controller's Raft log, snapshot, `identity` and `replica-votes`. Ten minutes later they were unchanged, and the node was `live`.
+Only a start reads them. No loss was shown, but damage can accumulate on two controllers, which is outside the fault model. No fix was attempted.
+`running-controller-keeps-damaged-log` shows it for the log.
