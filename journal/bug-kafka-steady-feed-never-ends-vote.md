@@ -8,6 +8,8 @@ A jump then counted only after 4,096 records, up to 14 minutes, instead of the d
 **Fix.** The test follows the outcomes of a slice. It asks Kafka for the end offset only if the vote has expired and no backlog is known.
 Using the lag of the last fetch without that request was rejected: after a slice has waited for credit, the successors of an outlier may be waiting unseen.
 
-**Cost.** Outliers that keep arriving for 30 s now count on such a feed too, as they do for other senders.
+**The first fix worked only with Kafka's mock consumer**, as an independent model-run test showed. A broker answers a connection's requests in order, and the consumer had already sent its next fetch, so the end offset arrived together with the next record. A second consumer now asks for it.
 
-**Test.** `ImportSchedulerTest.jumpCountsAfterTheTimeoutIfEachPollHasRecordsAndNoneWaits`.
+**Cost.** One more connection to each broker. Outliers that keep arriving for 30 s now count on such a feed too, as they do for other senders.
+
+**Tests.** `ImportSchedulerTest.jumpCountsAfterTheTimeoutIfEachPollHasRecordsAndNoneWaits`, and with a real broker `KafkaImportSealTest.jumpOfASteadyFeedCountsByTheClock`.

@@ -37,7 +37,7 @@ Found by an independent model-run test: 64 outliers, a day ahead, and then a pau
 
 | Removing both rules alone would have broken | So |
 |---|---|
-| A sparse backlog in a new session, which knows no gaps | From 64 events on, the vote's own rate of advance counts too, between its first and its last third. Equal times, a constant offset and arbitrary times have none that explains a jump |
+| A sparse backlog in a new session, which knows no gaps | From 64 events on, the vote's own rate of advance counts too, between its first and its last third ([later refined](bug-kafka-restart-forgets-event-time.md)). Equal times, a constant offset and arbitrary times have none that explains a jump |
 | A live feed after an outage, whose seal would wait 30 s | While events keep arriving, the pause before the vote counts as clock time |
 
 **Wrong guess: the lower quartile of consecutive gaps measures that rate.** A feed of bursts has almost only small gaps. After a restart of its import, the last windows stayed open in `KafkaTest.killsUnderLoadNeitherLoseNorDuplicateRecordsOrDeadLetters`.

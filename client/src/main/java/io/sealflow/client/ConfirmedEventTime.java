@@ -53,10 +53,6 @@ public final class ConfirmedEventTime {
     latenessMillis = lateness.toMillis();
     filter = new OutlierFilter(latenessMillis);
     history = new FeedHistory(sealedTime != SealMap.OPEN);
-    confirmSealedTime(sealedTime);
-  }
-
-  private void confirmSealedTime(long sealedTime) {
     if (sealedTime != SealMap.OPEN) {
       filter.confirmTime(Math.min(sealedTime, Long.MAX_VALUE - latenessMillis) + latenessMillis);
     }
@@ -85,11 +81,13 @@ public final class ConfirmedEventTime {
 
   public EventTimeSnapshot createSnapshot() {
     return new EventTimeSnapshot(
-        subtractLateness(filter.getConfirmedTime()),
+        filter.getConfirmedTime(),
+        latenessMillis,
         history.hasEarlierSession(),
         history.getEventCount(),
         history.getFirstTimes(),
         filter.getVoteCount(),
+        (long) history.computeVoteGapMillis(filter),
         filter.compressVote());
   }
 
@@ -98,8 +96,11 @@ public final class ConfirmedEventTime {
     assert history.getEventCount() == 0 : "a snapshot must precede all events";
     if (snapshot.eventCount() > 0) {
       history = new FeedHistory(snapshot);
+      filter = new OutlierFilter(latenessMillis);
+      // A larger lateness may have accepted an outlier, so a smaller one must not advance the seal.
+      long reductionMillis = Math.max(0, snapshot.latenessMillis() - latenessMillis);
+      filter.confirmTime(SealMap.subtractLateness(snapshot.confirmedTime(), reductionMillis));
     }
-    confirmSealedTime(snapshot.sealTime());
     for (long time : snapshot.expandVote()) {
       filter.addTime(time, nowMillis);
     }

@@ -9,29 +9,33 @@ import java.util.stream.Stream;
 /**
  * The state of a {@link ConfirmedEventTime} from which a restarted producer continues.
  *
- * @param sealTime the confirmed time minus the lateness, so that another lateness moves no seal
+ * @param confirmedTime the highest time that counts
+ * @param latenessMillis the lateness within which that time needed no vote
  * @param hasEarlierSession whether an unknown number of events preceded the counted ones
  * @param eventCount the events of the {@link FeedHistory}, which is unknown if this is 0
  * @param firstTimes the times of the first of those events
  * @param voteCount the events of the unfinished vote
+ * @param voteGapMillis how far their original times advance for each event
  * @param voteTimes the earliest time in each block of that vote, from the last block to the first
  */
 public record EventTimeSnapshot(
-    long sealTime,
+    long confirmedTime,
+    long latenessMillis,
     boolean hasEarlierSession,
     long eventCount,
     List<Long> firstTimes,
     int voteCount,
+    long voteGapMillis,
     List<Long> voteTimes) {
   public static final EventTimeSnapshot NONE =
-      new EventTimeSnapshot(SealMap.OPEN, false, 0, List.of(), 0, List.of());
+      new EventTimeSnapshot(SealMap.OPEN, 0, false, 0, List.of(), 0, 0, List.of());
 
   private static final int RADIX = Character.MAX_RADIX;
-  private static final int HEADER_NUMBER_COUNT = 3;
+  private static final int HEADER_NUMBER_COUNT = 5;
 
   /** Returns a snapshot that knows only the unconfirmed time of the last event. */
   public static EventTimeSnapshot ofJump(long time) {
-    return new EventTimeSnapshot(SealMap.OPEN, false, 0, List.of(), 1, List.of(time));
+    return new EventTimeSnapshot(SealMap.OPEN, 0, false, 0, List.of(), 1, 0, List.of(time));
   }
 
   /** Returns the inverse of {@link #formatText}. */
@@ -43,18 +47,21 @@ public record EventTimeSnapshot(
     int voteIndex = 1 + (int) Math.min(numbers[1], FeedHistory.FIRST_TIME_COUNT);
     return new EventTimeSnapshot(
         times.get(0),
+        numbers[4],
         numbers[0] != 0,
         numbers[1],
         times.subList(1, voteIndex),
         Math.toIntExact(numbers[2]),
+        numbers[3],
         times.subList(voteIndex, times.size()));
   }
 
-  /** Returns the counts, and then each time as the difference to its predecessor, in base 36. */
+  /** Returns numbers in base 36, of which each time is the difference to its predecessor. */
   public String formatText() {
     long[] numbers =
         Stream.of(
-                List.of(hasEarlierSession ? 1L : 0L, eventCount, (long) voteCount, sealTime),
+                List.of(hasEarlierSession ? 1L : 0L, eventCount, (long) voteCount),
+                List.of(voteGapMillis, latenessMillis, confirmedTime),
                 firstTimes,
                 voteTimes)
             .flatMap(List::stream)

@@ -24,6 +24,10 @@ final class FeedHistory {
 
   private long eventCount;
 
+  // Of the snapshot, whose vote has only lower bounds of the times.
+  private long restoredEventCount;
+  private double restoredVoteGapMillis;
+
   /** {@code hasEarlierSession} says whether an unknown number of events has led to a seal. */
   FeedHistory(boolean hasEarlierSession) {
     this.hasEarlierSession = hasEarlierSession;
@@ -33,6 +37,8 @@ final class FeedHistory {
     this(snapshot.hasEarlierSession());
     snapshot.firstTimes().forEach(this::addEvent);
     eventCount = snapshot.eventCount();
+    restoredEventCount = eventCount;
+    restoredVoteGapMillis = snapshot.voteGapMillis();
   }
 
   boolean hasEarlierSession() {
@@ -65,11 +71,18 @@ final class FeedHistory {
       return true;
     }
     double jumpMillis = (double) filter.findVotedTime() - confirmedTime;
-    double gapMillis = computeAverageGapMillis(confirmedTime, earlierCount);
-    if (voteCount >= MIN_GAP_SAMPLE_COUNT) {
-      gapMillis = Math.max(gapMillis, filter.computeVoteGapMillis());
-    }
+    double gapMillis =
+        Math.max(
+            computeAverageGapMillis(confirmedTime, earlierCount), computeVoteGapMillis(filter));
     return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * gapMillis * voteCount;
+  }
+
+  /** Returns the gap that the original times of the vote of {@code filter} show, or 0. */
+  double computeVoteGapMillis(OutlierFilter filter) {
+    int sampleCount = (int) Math.min(filter.getVoteCount(), eventCount - restoredEventCount);
+    return Math.max(
+        sampleCount < filter.getVoteCount() ? restoredVoteGapMillis : 0,
+        sampleCount < MIN_GAP_SAMPLE_COUNT ? 0 : filter.computeVoteGapMillis(sampleCount));
   }
 
   /** The first {@code earlierCount} events have led to {@code confirmedTime}. */

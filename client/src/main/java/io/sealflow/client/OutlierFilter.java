@@ -67,17 +67,17 @@ public final class OutlierFilter {
   }
 
   /**
-   * Returns how far the times of the vote advance for each event, from the upper quartile of its
-   * first third to the lower quartile of its last third. That is not positive for equal or
-   * unordered times. Requires a vote of at least three events.
+   * Returns how far the last {@code eventCount} times of the vote, at least three, advance for each
+   * event. That is the smaller rate on the two sides of their middle, so it is not positive for
+   * equal or unordered times, nor for one step between them.
    */
-  double computeVoteGapMillis() {
-    int count = voteCount / 3;
-    long[] first = Arrays.copyOf(times, count);
-    long[] last = Arrays.copyOfRange(times, voteCount - count, voteCount);
-    Arrays.sort(first);
-    Arrays.sort(last);
-    return ((double) last[count / 4] - first[3 * count / 4]) / (voteCount / 2.0);
+  double computeVoteGapMillis(int eventCount) {
+    int count = eventCount / 3;
+    int startIndex = voteCount - eventCount;
+    long first = sortTimes(startIndex, count)[3 * count / 4];
+    long middle = sortTimes(startIndex + count, count)[count / 2];
+    long last = sortTimes(voteCount - count, count)[count / 4];
+    return Math.min((double) middle - first, (double) last - middle) / (eventCount / 4.0);
   }
 
   /** Counts {@code time} without a vote. The jumps that remain beyond it start another one. */
@@ -138,8 +138,12 @@ public final class OutlierFilter {
   }
 
   private long findMedianTime() {
-    long[] sorted = Arrays.copyOf(times, voteCount);
+    return sortTimes(0, voteCount)[(voteCount - 1) / 2];
+  }
+
+  private long[] sortTimes(int startIndex, int count) {
+    long[] sorted = Arrays.copyOfRange(times, startIndex, startIndex + count);
     Arrays.sort(sorted);
-    return sorted[(voteCount - 1) / 2];
+    return sorted;
   }
 }

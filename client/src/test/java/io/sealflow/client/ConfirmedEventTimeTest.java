@@ -245,6 +245,59 @@ class ConfirmedEventTimeTest {
     }
   }
 
+  /** Draws valid jumps that start the vote, and the size and the times of the burst after them. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void outliersAfterValidJumpsDoNotCountInAPause(int seed) {
+    Random random = new Random(seed);
+    nowMillis += 100_000 * HOUR_MILLIS;
+    long time = addOrderedEvents(2_000, 60_000);
+    pauseFor(60_000);
+    int outlierCount = 40 + random.nextInt(random.nextBoolean() ? 100 : 900);
+    for (int jumpCount = random.nextInt(outlierCount); jumpCount > 0; jumpCount--) {
+      time += 60_000;
+      addEvent(time);
+    }
+    for (int index = 0; index < outlierCount; index++) {
+      long spreadMillis = List.of(0L, 100L * index, random.nextLong(HOUR_MILLIS)).get(seed % 3);
+      addEvent(time + 50_000 * HOUR_MILLIS + spreadMillis);
+    }
+    if (seed % 2 == 0) {
+      restartProducer(LATENESS_MILLIS);
+    }
+
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isLessThan(time);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restoredVoteOfArbitraryTimesShowsNoGap(int seed) {
+    Random random = new Random(seed);
+    long lastTime = addOrderedEvents(2_000, 10);
+    for (int outlierCount = 200 + random.nextInt(200); outlierCount > 0; outlierCount--) {
+      addEvent(lastTime + HOUR_MILLIS + random.nextLong(100 * HOUR_MILLIS));
+    }
+    restartProducer(LATENESS_MILLIS);
+
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void raisedLatenessAcceptsNoOutlierBeyondIt(int restartCount) {
+    long lastTime = addOrderedEvents(100, 1_000);
+    IntStream.range(0, restartCount).forEach(unused -> restartProducer(HOUR_MILLIS));
+
+    addEvent(lastTime + 3 * HOUR_MILLIS / 2);
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+  }
+
   /** The cluster keeps the seal rounded down to a window, and the snapshot is stored as text. */
   private void restartProducer(long latenessMillis) {
     sealedTime = Math.max(sealedTime, eventTime.computeSealTime(nowMillis));

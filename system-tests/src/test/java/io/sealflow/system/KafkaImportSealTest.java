@@ -7,82 +7,126 @@ import io.sealflow.node.ClusterLayout;
 import io.sealflow.node.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The seals of an import across its restart. */
+/** The seals of an import behind jumps in event time. */
 class KafkaImportSealTest {
   private static final String PIPELINE =
       """
       pipeline: seals
       sources:
-        readings: {fields: {time: timestamp}, seal: [time], producers: 1}
-      sinks: [readings]
+        sparse: {fields: {time: timestamp}, seal: [time], producers: 1}
+        steady: {fields: {time: timestamp}, seal: [time], producers: 1}
+      sinks: [sparse, steady]
       """;
   private static final int RECORD_COUNT = 40;
   private static final long HOUR_MILLIS = 3_600_000;
-  private static final long LAST_TIME = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+  private static final long START_MILLIS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
 
-  @TempDir Path directory;
+  @TempDir static Path directory;
+  private static KafkaBroker broker;
+  private static DeployedPipeline pipeline;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new KafkaBroker(directory);
+    pipeline =
+        new DeployedPipeline(
+            LocalCluster.start(directory, new ClusterLayout(1, 3, 3)), PIPELINE, 1);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    try (var _ = broker;
+        var _ = pipeline) {}
+  }
 
   /** The last record would count after 30 s, and the first import is killed before that. */
   @Test
   void restartedImportSealsBehindTheLastRecordOfASparseBacklog() throws Exception {
-    try (var broker = new KafkaBroker(directory);
-        var pipeline =
-            new DeployedPipeline(
-                LocalCluster.start(directory, new ClusterLayout(1, 3, 3)), PIPELINE, 1)) {
-      sendHourlyRecords(broker);
-      String group = "sealflow-" + pipeline.client.getClusterId() + "-readings-0-readings";
-      try (ChildProcess importer = startImport(broker)) {
-        waitUntil(
-            "the import has committed all records",
-            () -> {
-              importer.checkRunning();
-              return getCommittedOffset(broker, group) >= RECORD_COUNT;
-            });
-      }
-
-      try (ChildProcess importer = startImport(broker)) {
-        waitUntil(
-            "the import has sealed behind the last record",
-            () -> {
-              importer.checkRunning();
-              return isTimeSealed(pipeline, LAST_TIME - 2_000);
-            });
-      }
-
-      assertThat(isTimeSealed(pipeline, LAST_TIME)).isFalse();
+    broker.createTopic("sparse", 1);
+    try (var producer = broker.createTransactionalProducer("sparse")) {
+      sendRecords(
+          producer,
+          "sparse",
+          LongStream.range(0, RECORD_COUNT).map(hour -> START_MILLIS + hour * HOUR_MILLIS));
     }
-  }
-
-  private static void sendHourlyRecords(KafkaBroker broker) throws Exception {
-    broker.createTopic("readings", 1);
-    try (var producer = broker.createTransactionalProducer("readings")) {
-      producer.beginTransaction();
-      for (int hourCount = RECORD_COUNT - 1; hourCount >= 0; hourCount--) {
-        String value = "{\"time\": %d}".formatted(LAST_TIME - hourCount * HOUR_MILLIS);
-        producer.send(new ProducerRecord<>("readings", value));
-      }
-      producer.commitTransaction();
+    long lastTime = START_MILLIS + (RECORD_COUNT - 1) * HOUR_MILLIS;
+    try (ChildProcess importer = startImport("sparse")) {
+      waitUntil(
+          "the import has committed all records",
+          () -> {
+            importer.checkRunning();
+            return getCommittedOffset("sparse") >= RECORD_COUNT;
+          });
     }
+
+    try (ChildProcess importer = startImport("sparse")) {
+      waitUntil(
+          "the import has sealed behind the last record",
+          () -> {
+            importer.checkRunning();
+            return isTimeSealed("sparse", lastTime - 2_000);
+          });
+    }
+
+    assertThat(isTimeSealed("sparse", lastTime)).isFalse();
   }
 
-  private ChildProcess startImport(KafkaBroker broker) throws IOException {
-    return broker.startConnector(directory, "import", "readings", "readings", "--max-lateness=1s");
+  /** Each record follows the delivery of its predecessor, sooner than a fetch times out. */
+  @Test
+  void jumpOfASteadyFeedCountsByTheClock() throws Exception {
+    broker.createTopic("steady", 1);
+    long jumpTime = START_MILLIS + 24 * HOUR_MILLIS;
+    AtomicInteger sentCount = new AtomicInteger(RECORD_COUNT);
+    try (var producer = broker.createTransactionalProducer("steady");
+        ChildProcess importer = startImport("steady");
+        SinkRecords records = pipeline.openSink("steady")) {
+      sendRecords(producer, "steady", LongStream.range(START_MILLIS, START_MILLIS + RECORD_COUNT));
+      waitUntil(
+          "the import has sealed behind the jump",
+          () -> {
+            importer.checkRunning();
+            records.readAtLeast(sentCount.get());
+            records.readFor(Duration.ofMillis(100));
+            sendRecords(producer, "steady", LongStream.of(jumpTime + sentCount.getAndIncrement()));
+            return isTimeSealed("steady", jumpTime - 2_000);
+          });
+    }
+
+    assertThat(isTimeSealed("steady", jumpTime + sentCount.get())).isFalse();
   }
 
-  /** Returns -1 if {@code group} has no offset. */
-  private static long getCommittedOffset(KafkaBroker broker, String group) throws Exception {
+  private static void sendRecords(
+      KafkaProducer<String, String> producer, String topic, LongStream times) {
+    producer.beginTransaction();
+    times.forEach(time -> producer.send(new ProducerRecord<>(topic, "{\"time\": " + time + "}")));
+    producer.commitTransaction();
+  }
+
+  private static ChildProcess startImport(String topic) throws IOException {
+    return broker.startConnector(directory, "import", topic, topic, "--max-lateness=1s");
+  }
+
+  /** Returns -1 if the import of {@code topic} has no offset. */
+  private static long getCommittedOffset(String topic) throws Exception {
+    String group = String.join("-", "sealflow", pipeline.client.getClusterId(), topic, "0", topic);
     var offsets = broker.admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
-    var committed = offsets.get().get(new TopicPartition("readings", 0));
+    var committed = offsets.get().get(new TopicPartition(topic, 0));
     return committed == null ? -1 : committed.offset();
   }
 
-  private static boolean isTimeSealed(DeployedPipeline pipeline, long time) {
-    return pipeline.client.getAdminClient().explainSeal("readings", null, time).join().closed();
+  private static boolean isTimeSealed(String source, long time) {
+    return pipeline.client.getAdminClient().explainSeal(source, null, time).join().closed();
   }
 }

@@ -35,22 +35,33 @@ final class ImportScheduler {
   private static final Duration REWIND_PERIOD = Duration.ofSeconds(1);
 
   private final Consumer<byte[], byte[]> reader;
+
+  /**
+   * A broker would answer {@link #reader} only after its fetch, which waits for the next record.
+   */
+  private final Consumer<?, ?> endOffsetReader;
+
   private final Map<TopicPartition, PartitionImport> imports;
   private final PolledRecords polled;
   private final long maxOutstandingBytes;
   private int roundRecordCount;
   private long nextRewindNanos = System.nanoTime();
 
-  ImportScheduler(Consumer<byte[], byte[]> reader, Map<TopicPartition, PartitionImport> imports) {
-    this(reader, imports, MAX_OUTSTANDING_BYTES);
+  ImportScheduler(
+      Consumer<byte[], byte[]> reader,
+      Consumer<?, ?> endOffsetReader,
+      Map<TopicPartition, PartitionImport> imports) {
+    this(reader, endOffsetReader, imports, MAX_OUTSTANDING_BYTES);
   }
 
   ImportScheduler(
       Consumer<byte[], byte[]> reader,
+      Consumer<?, ?> endOffsetReader,
       Map<TopicPartition, PartitionImport> imports,
       long maxOutstandingBytes) {
     this.maxOutstandingBytes = maxOutstandingBytes;
     this.reader = reader;
+    this.endOffsetReader = endOffsetReader;
     this.imports = imports;
     polled = new PolledRecords(reader);
   }
@@ -129,7 +140,7 @@ final class ImportScheduler {
   private long readEndOffset(TopicPartition partition) {
     return polled.hasRecords(partition) || reader.currentLag(partition).orElse(0) > 0
         ? Long.MAX_VALUE
-        : reader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE);
+        : endOffsetReader.endOffsets(List.of(partition)).getOrDefault(partition, Long.MAX_VALUE);
   }
 
   /**

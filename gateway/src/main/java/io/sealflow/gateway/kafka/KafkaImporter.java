@@ -83,8 +83,10 @@ public final class KafkaImporter {
     var writer = fence.createWriter(importId);
     try (Admin admin = kafka.createAdmin();
         var compaction = new CompactionCheck(kafka, admin, importOptions);
-        var reader = kafka.createConsumer(importId)) {
-      importRecords(new TopicIdentity(kafka, admin, topic), compaction, reader, writer);
+        var reader = kafka.createConsumer(importId);
+        var endOffsetReader = kafka.createConsumer(importId)) {
+      var scheduler = new ImportScheduler(reader, endOffsetReader, imports);
+      importRecords(new TopicIdentity(kafka, admin, topic), compaction, scheduler, reader, writer);
     } catch (OffsetOutOfRangeException exception) {
       // The subclass LogTruncationException reports a divergence of leader epochs.
       throw new IllegalStateException(
@@ -128,10 +130,10 @@ public final class KafkaImporter {
   private void importRecords(
       TopicIdentity identity,
       CompactionCheck compaction,
+      ImportScheduler scheduler,
       KafkaConsumer<byte[], byte[]> reader,
       KafkaProducer<byte[], byte[]> writer)
       throws InterruptedException, ExecutionException {
-    ImportScheduler scheduler = new ImportScheduler(reader, imports);
     long nextCommitNanos = System.nanoTime();
     DeadLetterAlarm alarm =
         new DeadLetterAlarm(

@@ -187,7 +187,7 @@ class ImportSchedulerTest {
                 new Uuid(1, 1).toString(), "events", 0, first.getEventTime(), PartitionShare.ALL)
             .attachTo(first.getPosition());
     ImportScheduler restarted =
-        new ImportScheduler(reader, Map.of(LAGGING, createImport(done, done)));
+        new ImportScheduler(reader, reader, Map.of(LAGGING, createImport(done, done)));
     reader.updateEndOffsets(Map.of(LAGGING, 1L));
     completeRound(restarted);
     assertThat(sealedSeconds).isEmpty();
@@ -240,7 +240,7 @@ class ImportSchedulerTest {
     PartitionImport lagging = createImport(done, done);
     var imports = Map.of(BLOCKED, blocked, LAGGING, lagging);
     createScheduler(imports);
-    ImportScheduler scheduler = new ImportScheduler(reader, imports, 20_000);
+    ImportScheduler scheduler = new ImportScheduler(reader, reader, imports, 20_000);
     String value = VALID + " ".repeat(1000);
     LongStream.range(0, 100).forEach(offset -> addRecord(BLOCKED, offset, value));
 
@@ -387,7 +387,7 @@ class ImportSchedulerTest {
   private ImportScheduler createScheduler(Map<TopicPartition, PartitionImport> imports) {
     reader.assign(imports.keySet());
     imports.keySet().forEach(partition -> reader.seek(partition, 0));
-    return new ImportScheduler(reader, imports);
+    return new ImportScheduler(reader, reader, imports);
   }
 
   private void addRecord(TopicPartition partition, long offset, String value) {
