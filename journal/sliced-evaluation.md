@@ -17,6 +17,8 @@ and a span that merged many limited entries. The aim was one mechanism for any p
 **Design.** `StringFunctionEvaluator` counts its results in the evaluation's `ArrayArena`. Beyond the limit, `OriginEvaluator` discards the evaluation, and `SlicedEvaluator` computes each feed from a few rows at a time. A single row has no limit.
 Slices are combined whenever a combiner can, because their records could be far larger than the partial results that the whole span would have given.
 
+The first version missed the JSON text of errors. An independent model-run test ended all ingest nodes with a backlog of 8,000 failing events that shared a lookup value of 100 KB. `ErrorReporter` now counts that text too.
+
 `EntryRowLimit` stays, because only it bounds the output of one entry. `SpanLimit` stays, so that a steady stream of large rows abandons no span.
 
 **Checks.** With every span forced into slices, `PlannedExecutionTest` matched the oracle on 8 seeds of each scenario.

@@ -120,6 +120,20 @@ class SlicedEvaluationTest {
         .isInstanceOf(SpanTooLargeException.class);
   }
 
+  /** The rows share one string, but each error has its own copy. */
+  @Test
+  void spanLimitCountsTheTextOfErrors() {
+    Plan plan =
+        createPlan("result: {type: map, input: events, select: {name: name, ratio: 1 / id}}");
+    byte[] entry = createEntry(plan, 50, _ -> Arrays.asList(0L, null, "n".repeat(100)));
+    FeedEvaluator evaluator = new OriginEvaluator(plan, SOURCE, 1000);
+    evaluator.enableSpanLimit();
+
+    assertThatThrownBy(() -> countRows(plan, evaluator.evaluate(List.of(entry, entry))))
+        .isInstanceOf(SpanTooLargeException.class);
+    assertThat(countRows(plan, evaluator.evaluate(List.of(entry)))).isEqualTo(50);
+  }
+
   @Test
   void entryWhoseIntermediateStringsExceedTheHeapIsEvaluated() throws Exception {
     Process process =

@@ -39,7 +39,9 @@ public record ErrorReporter(String componentName) {
     BatchBuilder errors = new BatchBuilder(ErrorSink.SCHEMA);
     for (int index = 0; index < failedRows.length; index++) {
       String code = String.valueOf(failures.getCode(failedRows[index]));
-      errors.addRow(List.of(componentName, code, formatRow(schema, failed, index)));
+      String input = formatRow(schema, failed, index);
+      rows.getArena().countString(input);
+      errors.addRow(List.of(componentName, code, input));
     }
     return errors.build();
   }
