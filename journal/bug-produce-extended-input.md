@@ -10,6 +10,6 @@ Case: produce-rejects-saved-lines-after-partial-cell, from an independent model-
 
 **Rejected.** A new start time would change which earlier lines advanced the seal, and so their recomputed outcomes.
 
-**Cost.** As in any resumed input, an event time after the first attempt's start advances no seal; the next input does. The rejections of the failed pass are still listed and counted again by the second one.
+**Cost.** As in any resumed input, an event time after the first attempt's start advances no seal; the next input does. The rejections of the failed pass are still listed and counted again by the second one (`system-tests/known-bugs/produce-counts-rejection-twice`).
 
 **Tests.** `RepeatedInputTest.inputThatIsExtendedAfterAnUnclosedQuoteRecomputesItsLateLines`, `ProduceCommandTest.extendedInputCountsEachLineOnce`.

@@ -24,6 +24,8 @@ A new input identifies a file by its contents and its path, through the catalog.
 
 The catalog no longer has the skipped lines of a complete input. If `--first-sequence` repeats one with a changed file, only the lines after them are compared.
 
+**Still open,** not attempted: an interrupted input whose file was corrected stays in the history after `--first-sequence` has finished it, so the next new file at its path is refused (`system-tests/known-bugs/corrected-input-blocks-rotated-log`).
+
 ## Tests
 
 `InputSelectionTest` (`deletedFragmentIsNotFoundInAnUnrelatedFile`, `continuation*`), `ProduceCommandTest` (`renamedFragmentIsNotCompletedFromAFileThatWasSentBefore`,
