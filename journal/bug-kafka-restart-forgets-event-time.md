@@ -26,15 +26,16 @@ The label holds an `EventTimeSnapshot` with all three.
 | Let a restored jump count after 30 s again | An outlier before a restart would make its successors late |
 | Store only the confirmed time | Enough for the test, but a sparse feed is always in a vote |
 | Read the vote's records again from Kafka | Exact, but needs their outcomes, and the records may be deleted. It does not restore the gaps |
-| Store the whole vote | 4,096 times exceed Kafka's 4 KiB of metadata, and all partitions' offsets must fit one batch of 1 MiB |
+| Store the whole vote | 4,096 times exceed Kafka's 4 KiB of metadata |
 | Store the median of each block of the vote | A block would give an outlier votes that it did not have |
 | **Store the minimum of each block, with blocks that shrink towards the end** | Chosen. No restored time exceeds its original, the last four are exact, and there are at most 22 |
 
-Only the last was built. An independent model-run test found two mistakes in its first version:
+Only the last was built. An independent model-run test found three mistakes in its first version:
 
 - **Lower bounds are not harmless.** One valid jump before 90 outliers filled a third of the restored vote, which then seemed to advance by the outliers' distance. They counted, and 100 valid records became late. The snapshot now holds the vote's gap, and restored times take no part in measuring it.
   The same happened without a restart if a quarter of a vote were valid jumps, as in a sparse feed. The gap is now the smaller one on the two sides of the vote's middle, so one step is no slope.
 - It stored the confirmed time minus the lateness, and added the new lateness, as a new session does. After a raise from 5 s to 1 h, an outlier of 90 minutes needed no vote. The snapshot now holds both values, and only a reduction is subtracted.
+- The longer labels took the commit of 3,500 partitions beyond Kafka's batch of 1 MiB, and every start failed. 0.4.0 had that limit too, a little higher. One transaction now has a request for every 512 offsets (`TransactionOffsetsTest`).
 
 **Cost.** A label grows by about 40 bytes, and by up to 300 during a vote. An offset that an operator or 0.4.0 has set has no history, and neither has a new session of a Java producer, whose `close` ends its votes. Without a history, a vote must span four bursts of a feed instead of two to show its gap.
 

@@ -372,7 +372,7 @@ public final class KafkaImporter {
       var unused = writer.send(deadLetter);
     }
     try {
-      writer.sendOffsetsToTransaction(offsets, reader.groupMetadata());
+      TransactionOffsets.sendOffsets(writer, offsets, reader.groupMetadata());
     } catch (KafkaException failure) {
       // Kafka repeats the commit for a deleted topic until its timeout, which names no cause.
       identity.checkUnchanged();
