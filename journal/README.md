@@ -136,6 +136,7 @@ the code of their time; the [manual](../README.md) describes the present.
 - [The close of an hour on one core](window-close.md)
 - [Fused logic, and what the engine's redesign gained](fused-logic.md)
 - [Joins, tops and string keys](joins-and-strings.md)
+- [Bounding the strings that a feed computes](sliced-evaluation.md)
 
 ## State and memory
 
@@ -252,9 +253,11 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [`produce` buffered a million records of any size](bug-produce-buffers-large-records.md)
 - [`produce` stored the fingerprint of other contents than it sent](bug-produce-changed-file.md)
 - [A refused `produce --first-sequence` erased another input](bug-produce-erased-history.md)
+- [`produce` listed saved lines as unknown after a half-written quoted cell](bug-produce-extended-input.md)
 - [A repeated `produce` confirmed lines that it had rejected as misspelt](bug-produce-former-misspelling.md)
 - [One path that was no regular file made `produce` save all files again](bug-produce-irregular-path.md)
 - [`produce` saved a linked file twice](bug-produce-linked-file.md)
+- [`produce` took one file for another when it continued an input](bug-produce-misidentified-files.md)
 - [A half-written CSV record with a quoted line break was never sent](bug-produce-multiline-fragment.md)
 - [`produce` saved the unchanged files of a directory again](bug-produce-overlapping-files.md)
 - [`produce` read its own rejections without end](bug-produce-reads-rejections.md)
@@ -303,6 +306,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [Jackson ignored `@JsonIgnore` if the jars held only its annotations](bug-mixed-libraries.md)
 - [A backtracking match through a predicate or a method reference ended all workers](bug-regex-predicate.md)
 - [An outage of an input left a waiting poison record without a remedy](bug-replay-timeout-merges-frontiers.md)
+- [A shard with a skip never started after a restore onto other workers](bug-restored-skip-waits-for-peer.md)
 - [Restored state was several times larger than the original](bug-restored-strings.md)
 - [A delivered record could be skipped after a replica was replaced](bug-skip-after-replica-replacement.md)
 - [A skip in an ordered stage took delivered equal records](bug-skip-in-ordered-stage.md)
@@ -338,6 +342,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A checkpoint vouched for a corrupt spill file](bug-corrupt-spill-file-copied.md)
 - [A damaged `identity` file stopped its node](bug-damaged-identity.md)
 - [A disk from before the retained timelines was accepted unchecked](bug-deleted-timelines.md)
+- [Commands refused a deployed file](bug-exemptions-only-for-replace.md)
 - [A delayed fetch reply put entries of a lost history into a restored log](bug-fetch-reply-of-lost-history.md)
 - [Disks of another cluster or of an abandoned history were used](bug-forked-histories.md)
 - [A window closed before a joiner could resend](bug-joiners-after-restore.md)
@@ -622,6 +627,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 
 ### Controllers, logs and workers
 
+- [The audit and a concurrent test could get the same ports](bug-audit-ports.md)
 - [Live producers expired behind a saturated link](bug-busy-link-expiry.md)
 - [Thousands of opening producers unseated the leader](bug-call-bursts.md)
 - [A call timed out although the client reached a follower](bug-call-proxy-selection.md)
@@ -641,6 +647,7 @@ The [known issues](../README.md#known-issues) are those that are open. A *case* 
 - [A disk that copies of checkpoints had filled was blamed on a sink](bug-full-disk-blames-sink.md)
 - [A higher latency with jitter throttled producers](bug-higher-latency-throttles-producers.md)
 - [A join dropped the rest of a sliced chunk](bug-join-drops-open-chunk.md)
+- [A JVM warning failed the audit](bug-jvm-warning-on-stdout.md)
 - [Losing an ingest replica while another lags](bug-lagging-ingest-replica.md)
 - [A late append could make a follower forget the third voter](bug-late-raft-append.md)
 - [The limit on leading producers blocked what frees the space](bug-lead-rule-blocks-awaited-source.md)
