@@ -23,7 +23,7 @@ The first version missed the JSON text of errors. An independent model-run test 
 
 **Checks.** With every span forced into slices, `PlannedExecutionTest` matched the oracle on 8 seeds of each scenario.
 
-**Cost.** A span beyond the limit loses the work up to it, and its feeds no longer share their components. Time is not bounded: an entry that computes GBs occupies its thread for seconds.
+**Cost.** A span beyond the limit loses the work up to it, and its feeds no longer share their components. Time is not bounded: an entry that computes GBs blocks the event loop, so its node counts as unreachable (`costly-batch-blocks-ingest-nodes`). On an overloaded machine, 6,000 events of 400,000 characters each took 94 s, with correct results.
 
 `FeedBenchmark` shows no cost for other spans. The server's nanoseconds for each event, in three runs beside the earlier code on a shared machine:
 
