@@ -6,10 +6,12 @@ Case: produce-rejects-saved-lines-after-partial-cell, from an independent model-
 
 **Cause.** The longer file formed a new input without the attempts of the interrupted one, so its late lines could not be recomputed. The counts included the pass that failed at the quote, and a needless repetition of the finished input.
 
-**Fix.** The extended input replaces the interrupted one, and keeps its attempts and start time. The counts omit the failed pass, and the repetition is skipped.
+**Fix.** The extended input gets the attempts of the interrupted one, and a new start time. The counts omit the failed pass, and the repetition is skipped.
 
-**Rejected.** A new start time would change which earlier lines advanced the seal, and so their recomputed outcomes.
+**Failed attempt.** The first fix replaced the interrupted input and kept its start time. An independent model-run test showed two regressions: a corrected and rotated file was no longer recognized by the shorter contents,
+and was saved twice; and the added lines of a live log advanced no seal. The shorter input now stays known.
 
-**Cost.** As in any resumed input, an event time after the first attempt's start advances no seal; the next input does. The rejections of the failed pass are still listed and counted again by the second one (`system-tests/known-bugs/produce-counts-rejection-twice`).
+**Cost.** If an earlier line has a time between the two starts, the new start would change its seals. The attempts are then dropped as before, so forgotten outcomes are unknown. A start time for each attempt would avoid that, but changes a format.
+The rejections of the failed pass are still listed and counted again by the second one (`system-tests/known-bugs/produce-counts-rejection-twice`).
 
-**Tests.** `RepeatedInputTest.inputThatIsExtendedAfterAnUnclosedQuoteRecomputesItsLateLines`, `ProduceCommandTest.extendedInputCountsEachLineOnce`.
+**Tests.** `RepeatedInputTest.inputThatIsExtendedAfterAnUnclosedQuoteRecomputesItsLateLines`, and in `ProduceCommandTest`, `extendedInput*` and `correctedFileOfAnAbandonedExtendedInputIsRefused`.

@@ -7,10 +7,15 @@ A new input identifies a file by its contents and its path, through the catalog.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A finished file was saved again after a half-written one had been renamed or deleted | The fragment was a prefix of the finished file, which took its place and was then extended | `PartFinder` excludes a file that the catalog knows as longer, the files of other parts, and an ambiguous file of which only one line matches |
+| A finished file was saved again after a half-written one had been renamed or deleted | The fragment was a prefix of the finished file, which took its place and was then extended | `PartFinder` excludes a file that the catalog knows as longer, the files of other parts, and an ambiguous file of which no complete record matches |
 | `--first-sequence` dropped the first lines of a rotated log | The count of skipped lines belonged to a path | The catalog decides what a changed file skips. Without a match, the command fails |
 | A stopped `--first-sequence` was resumed without `RetryGuard`, and saved shifted lines twice | The guard depended on the option | It depends on the stored first attempt. A file before the first one of the interrupted input is refused before anything is stored |
 | A file without a final line break was saved twice after a changed format | Retries with `OUTCOME_UNKNOWN` counted as not saved, so the catalog omitted the file | They count as possibly saved |
+
+## Failed attempt
+
+At first each part reserved the file at its own path, so a header-only part took a rotated log from a longer part, and the resumption failed. The longest parts now choose first, and a header-only part needs no file.
+Two line breaks also counted as a matching record, although a `sep=` line or a quoted cell may hold one. An independent model-run test found both.
 
 ## Rejected
 

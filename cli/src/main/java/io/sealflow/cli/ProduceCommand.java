@@ -254,12 +254,13 @@ final class ProduceCommand implements Callable<Integer> {
     while (selection != null) {
       GuardMode guardMode = getResumedGuardMode(interrupted, producer);
       Input input = beginInput(numbering, selection, interrupted.firstSequence(), producer);
+      RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
       try {
         completeInput(
             numbering,
             input,
             selection,
-            sendInput(selection, producer, input, sender, guardMode),
+            sendInput(selection, producer, input, sender, repeatable, guardMode),
             producer);
         return Objects.equals(selection.fingerprint(), selector.selectAll().fingerprint());
       } catch (InputFormatException failure) {
@@ -269,7 +270,11 @@ final class ProduceCommand implements Callable<Integer> {
         if (selection == null) {
           throw failure;
         }
-        numbering.extendInput(selection);
+        // The added lines need a later start. If that changes earlier seals, the attempts are void.
+        long startMillis = Math.max(input.startMillis(), System.currentTimeMillis());
+        if (repeatable.allowsStartAt(startMillis)) {
+          numbering.extendInput(selection, startMillis);
+        }
         sender.resetDuplicateCount();
       }
     }
@@ -425,7 +430,8 @@ final class ProduceCommand implements Callable<Integer> {
       GuardMode guardMode)
       throws IOException {
     try {
-      return sendInput(selection, producer, input, sender, guardMode);
+      RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
+      return sendInput(selection, producer, input, sender, repeatable, guardMode);
     } catch (RetryGuard.RenumberedInputException refusal) {
       // Without a resumed input, the next command would be advised to pass --new-input.
       if (firstSequence != null) {
@@ -440,6 +446,7 @@ final class ProduceCommand implements Callable<Integer> {
       ConnectorProducer producer,
       Input input,
       InputSender sender,
+      RepeatableSender repeatable,
       GuardMode guardMode)
       throws IOException {
     sender.allowEmptySurplusCells(
@@ -450,7 +457,6 @@ final class ProduceCommand implements Callable<Integer> {
     if (input.endSequence() != null) {
       sender.setEndSequence(input.endSequence());
     }
-    RepeatableSender repeatable = new RepeatableSender(producer, input, getMaxLatenessMillis());
     RecordSender.BatchSender target =
         input.fingerprint() == null ? producer::sendParsedBatch : repeatable;
     long sequence = input.firstSequence();

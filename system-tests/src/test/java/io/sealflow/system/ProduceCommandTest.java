@@ -49,11 +49,16 @@ class ProduceCommandTest {
         renamed: {fields: {id: int64}}
         resumed: {fields: {id: int64}}
         continued: {fields: {time: timestamp}, seal: [time]}
+        extended:
+          fields: {time: timestamp}
+          seal: [time]
+          producers: 3 # The third is silent, so nothing closes.
+          session_timeout: never
         timed:
           fields: {time: timestamp}
           seal: [time]
           session_timeout: never
-      sinks: [partial, multiline, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, renamed, resumed, continued, timed]
+      sinks: [partial, multiline, growing, appended, rejecting, conflicting, upgraded, globbed, mixed, shifted, renamed, resumed, continued, extended, timed]
       """;
   private static final long START_MILLIS = 1_600_000_000_000L;
 
@@ -212,6 +217,43 @@ class ProduceCommandTest {
         .startsWith("1 saved, 1 already saved, 0 rejected");
 
     assertThat(readIds("renamed")).containsExactly(11L, 12L, 13L);
+  }
+
+  @Test
+  void correctedFileOfAnAbandonedExtendedInputIsRefused() throws Exception {
+    String producer = "--producer=abandoned";
+    Path log = writeFile("log", "id\n1\n\"2");
+    runProduce("globbed", log, producer);
+    writeFile("log", "id\n1\n\"2\"\n\"3\"x\n");
+    assertThat(runProduce("globbed", log, producer).error()).contains("line 4");
+    Files.move(log, directory.resolve("log.1"));
+    runProduce("globbed", writeFile("log", "id\n4\n"), producer, "--new-input");
+    Path rotated = writeFile("log.1", "id\n1\n\"2\"\n3\n");
+
+    assertThat(runProduce("globbed", rotated, producer).error())
+        .contains("belongs to the interrupted input");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void extendedInputSealsBehindTimesAfterItsFirstStart(boolean isTimeInFirstAttempt)
+      throws Exception {
+    String name = "extended-" + isTimeInFirstAttempt;
+    long futureMillis = System.currentTimeMillis() + 2000;
+    String text = "time\n" + (isTimeInFirstAttempt ? futureMillis : START_MILLIS) + "\n\"";
+    Path file = writeFile("times.csv", text);
+    Object[] arguments = {"extended", file, "--producer=" + name, "--max-lateness=1s"};
+    assertThat(runProduce(arguments).error()).contains("not closed");
+    long time = Math.max(futureMillis, System.currentTimeMillis() + 1);
+    waitUntil("the last time is past", () -> System.currentTimeMillis() > time);
+    writeFile("times.csv", text + time + "\"\n");
+
+    assertThat(runProduce(arguments).output()).startsWith("1 saved, 1 already saved");
+
+    try (Producer producer =
+        pipeline.client.openProducer(ProducerOptions.of("extended", name)).join()) {
+      assertThat(producer.getSealedRegion().getMinTime()).isEqualTo(time - 1000);
+    }
   }
 
   @Test

@@ -53,6 +53,7 @@ final class InputEventTime {
   private final long[] latenessMillis;
   private final OutlierFilter[] filters;
   private long maxTime = SealMap.OPEN;
+  private long minIgnoredTime = Long.MAX_VALUE;
 
   InputEventTime(Input input, @Nullable Long presentLatenessMillis) {
     startMillis = input.startMillis();
@@ -78,6 +79,9 @@ final class InputEventTime {
     Column times = batch.getColumn(seal.timeField());
     for (int row = 0; row < batch.rowCount(); row++) {
       long time = times.getMillis(row);
+      if (time > startMillis && !times.isNull(row)) {
+        minIgnoredTime = Math.min(minIgnoredTime, time);
+      }
       if (time <= startMillis && !times.isNull(row) && isAffectedBy(time) && isSaved.test(row)) {
         maxTime = Math.max(maxTime, time);
         for (OutlierFilter filter : filters) {
@@ -85,6 +89,11 @@ final class InputEventTime {
         }
       }
     }
+  }
+
+  /** Returns the lowest time that has not counted because it follows the input's start. */
+  synchronized long getMinIgnoredTime() {
+    return minIgnoredTime;
   }
 
   private boolean isAffectedBy(long time) {

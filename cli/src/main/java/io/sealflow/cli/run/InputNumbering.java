@@ -179,13 +179,14 @@ public final class InputNumbering {
   }
 
   /**
-   * Gives the resumable input the lines of {@code selection}, which start with all that it has
-   * sent, for the next change of the history. It keeps its attempts, which determine its late
-   * lines.
+   * Continues the resumable input with {@code selection}, which starts with all its lines, for the
+   * next change of the history. The new input has its attempts, which determine the late lines. The
+   * shorter input stays known, since its contents identify a file whose later lines are corrected.
+   *
+   * @param startMillis must let the same lines of those attempts advance the seal as before
    */
-  public void extendInput(InputSelection selection) {
+  public void extendInput(InputSelection selection, long startMillis) {
     Input input = Objects.requireNonNull(findResumableInput());
-    inputs.removeLast();
     int equalIndex = findIndex(selection.fingerprint(), input.firstSequence());
     if (equalIndex >= 0) {
       inputs.remove(equalIndex);
@@ -195,9 +196,10 @@ public final class InputNumbering {
             selection.fingerprint(),
             input.firstSequence(),
             false,
-            input.startMillis(),
+            startMillis,
             input.attempts(),
             selection.getFileSet()));
+    forgetOldInputs();
   }
 
   /** Returns whether no other events than the lines of {@code input} have had their numbers. */

@@ -1,11 +1,16 @@
 package io.sealflow.cli.run;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.sealflow.cli.run.InputSelection.Part;
 import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +33,8 @@ final class PartFinder {
   interface CandidateFilter {
     boolean accepts(FilePart part, FileSummary prefix) throws IOException;
   }
+
+  private static final int MAX_INSPECTED_BYTES = 1 << 20;
 
   private final FileCatalog catalog;
   private final FileMatcher matcher;
@@ -72,39 +79,86 @@ final class PartFinder {
             .put(file.getPathHash(), prefix);
       }
     }
+    List<Map<Long, FileSummary>> candidates =
+        expectedParts.stream()
+            .map(part -> prefixesByContents.getOrDefault(part.contents(), Map.of()))
+            .toList();
+    // The longest parts choose first, because a shorter one may be a prefix of their files.
+    List<Integer> indexes =
+        IntStream.range(0, expectedParts.size())
+            .boxed()
+            .sorted(
+                Comparator.<Integer>comparingLong(
+                        index -> -expectedParts.get(index).contents().size())
+                    .thenComparing(
+                        index ->
+                            !candidates
+                                .get(index)
+                                .containsKey(expectedParts.get(index).pathHash())))
+            .toList();
     Map<Integer, Part> partsByIndex = new TreeMap<>();
     Set<Object> usedFileKeys = new HashSet<>();
-    for (int index = 0; index < expectedParts.size(); index++) {
+    Set<Object> movedFileKeys = new HashSet<>();
+    for (int index : indexes) {
       FilePart part = expectedParts.get(index);
-      FileSummary prefix =
-          prefixesByContents.getOrDefault(part.contents(), Map.of()).get(part.pathHash());
-      if (prefix != null && filter.accepts(part, prefix)) {
-        usedFileKeys.add(prefix.fileKey());
-        partsByIndex.put(index, new Part(prefix, part.skippedLineCount()));
-      }
-    }
-    // The longest parts choose first, because a shorter one may be a prefix of their files.
-    List<Integer> movedIndexes =
-        IntStream.range(0, expectedParts.size())
-            .filter(index -> !partsByIndex.containsKey(index))
-            .boxed()
-            .sorted(Comparator.comparingLong(index -> -expectedParts.get(index).contents().size()))
-            .toList();
-    for (int index : movedIndexes) {
-      FilePart part = expectedParts.get(index);
-      for (FileSummary prefix :
-          prefixesByContents.getOrDefault(part.contents(), Map.of()).values()) {
-        if (!usedFileKeys.contains(prefix.fileKey()) && filter.accepts(part, prefix)) {
-          usedFileKeys.add(prefix.fileKey());
-          partsByIndex.put(index, new Part(prefix, part.skippedLineCount()));
-          break;
+      Collection<FileSummary> prefixes = candidates.get(index).values();
+      FileSummary prefix = candidates.get(index).get(part.pathHash());
+      if (prefix == null
+          || movedFileKeys.contains(prefix.fileKey())
+          || !filter.accepts(part, prefix)) {
+        prefix = findUnusedPrefix(part, prefixes, usedFileKeys, filter);
+        if (prefix != null) {
+          movedFileKeys.add(prefix.fileKey());
         }
       }
-      if (!partsByIndex.containsKey(index)) {
+      if (prefix != null) {
+        usedFileKeys.add(prefix.fileKey());
+        partsByIndex.put(index, new Part(prefix, part.skippedLineCount()));
+      } else if (prefixes.isEmpty() || !isOnlyHeader(prefixes.iterator().next())) {
         return null;
       }
     }
     return partsByIndex.isEmpty() ? null : new ArrayList<>(partsByIndex.values());
+  }
+
+  private static @Nullable FileSummary findUnusedPrefix(
+      FilePart part,
+      Collection<FileSummary> prefixes,
+      Set<Object> usedFileKeys,
+      CandidateFilter filter)
+      throws IOException {
+    for (FileSummary prefix : prefixes) {
+      if (!usedFileKeys.contains(prefix.fileKey()) && filter.accepts(part, prefix)) {
+        return prefix;
+      }
+    }
+    return null;
+  }
+
+  /** A single line that is no JSON takes no sequence number, so its part needs no file. */
+  private static boolean isOnlyHeader(FileSummary prefix) throws IOException {
+    String text = readStart(prefix);
+    return text.length() == prefix.size()
+        && prefix.getContents().endsWithLineBreak()
+        && text.lines().count() == 1
+        && !text.contains("{");
+  }
+
+  /** Returns whether a CSV parser would find two complete records, a header included. */
+  private static boolean hasRecordAfterHeader(FileSummary prefix) throws IOException {
+    String unquoted = readStart(prefix).replaceAll("\"[^\"]*\"?", "x");
+    return (unquoted + "x")
+            .lines()
+            .filter(line -> !line.isBlank() && !line.contains("sep="))
+            .count()
+        > 2;
+  }
+
+  private static String readStart(FileSummary prefix) throws IOException {
+    try (InputStream input = Files.newInputStream(prefix.path())) {
+      return new String(
+          input.readNBytes((int) Math.min(prefix.size(), MAX_INSPECTED_BYTES)), ISO_8859_1);
+    }
   }
 
   /** The {@link CandidateFilter} that excludes the files whose further lines may be saved. */
@@ -121,6 +175,6 @@ final class PartFinder {
     return !mayHaveSavedLines
         || prefix.getPathHash() == part.pathHash()
         || sizesByFileKey.getOrDefault(prefix.fileKey(), 0L) == prefix.size()
-        || FilePrefixes.countLineBreaks(prefix) > 1;
+        || hasRecordAfterHeader(prefix);
   }
 }

@@ -105,6 +105,14 @@ public final class RepeatableSender implements RecordSender.BatchSender {
             });
   }
 
+  /**
+   * Returns whether the lines so far would seal the same if the input began at the later {@code
+   * startMillis}.
+   */
+  public boolean allowsStartAt(long startMillis) {
+    return startMillis < eventTime.getMinIgnoredTime();
+  }
+
   /** Seals the allowed lateness behind all lines, once they have their outcomes. */
   public CompletableFuture<Void> sealInput() {
     eventTime.endInput();

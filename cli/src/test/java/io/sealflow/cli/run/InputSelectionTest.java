@@ -291,11 +291,36 @@ class InputSelectionTest {
     }
     Files.delete(fragment);
 
-    InputNumbering numbering = createNumbering();
-    assertThat(
-            new InputSelector(InputFiles.listFiles(directory))
-                .findLinesOf(numbering.findResumableInput(), numbering))
-        .isNull();
+    assertThat(findInterruptedLines()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sep=,\nid\n\"1", "id\n\n\"1", "id\n\"1\n"})
+  void fragmentOfSeveralLinesIsNotFoundInAnEditedFile(String text) throws IOException {
+    sendFiles(writeFile("a", text + "0\"\n"));
+    sendInterruptedFiles(1, writeFile("b", "2\n"), writeFile("c", text));
+    writeFile("a", text + "1\"\n");
+    Files.delete(directory.resolve("c"));
+
+    assertThat(findInterruptedLines()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headerOnlyPartLeavesItsPathToARotatedFile(boolean isDeleted) throws IOException {
+    Path log = writeFile("log", "id\n1\n2\n");
+    Path rotated = writeFile("log.1", "id\n");
+    sendInterruptedFiles(2, log, rotated);
+    if (!isDeleted) {
+      Files.move(rotated, directory.resolve("log.2"));
+    }
+    Files.move(log, rotated, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(findInterruptedLines().parts())
+        .hasSize(isDeleted ? 1 : 2)
+        .first()
+        .extracting(InputSelection.Part::path)
+        .isEqualTo(rotated);
   }
 
   @Test
@@ -418,6 +443,12 @@ class InputSelectionTest {
 
   private void sendFiles(Path... files) throws IOException {
     runCommand(List.of(files), null, ALL_LINES);
+  }
+
+  private InputSelection findInterruptedLines() throws IOException {
+    InputNumbering numbering = createNumbering();
+    return new InputSelector(InputFiles.listFiles(directory))
+        .findLinesOf(numbering.findResumableInput(), numbering);
   }
 
   private void sendInterruptedFiles(int lineCount, Path... files) throws IOException {
