@@ -37,6 +37,16 @@ Only the last was built. An independent model-run test found three mistakes in i
 - It stored the confirmed time minus the lateness, and added the new lateness, as a new session does. After a raise from 5 s to 1 h, an outlier of 90 minutes needed no vote. The snapshot now holds both values, and only a reduction is subtracted.
 - The longer labels took the commit of 3,500 partitions beyond Kafka's batch of 1 MiB, and every start failed. 0.4.0 had that limit too, a little higher. One transaction now has a request for every 512 offsets (`TransactionOffsetsTest`).
 
-**Cost.** A label grows by about 40 bytes, and by up to 300 during a vote. An offset that an operator or 0.4.0 has set has no history, and neither has a new session of a Java producer, whose `close` ends its votes. Without a history, a vote must span four bursts of a feed instead of two to show its gap.
+A second independent test of those repairs found more:
+
+| Find | Repair |
+|---|---|
+| Lowering the lateness from a day put the confirmed time a day below the producer's own seal | That seal plus the lateness is a lower bound, up to the stored time |
+| The gap of 70 events after a restart was multiplied by all 970 of the vote | Each side of the restart explains only its own events |
+| A restarted replay took times from the clock for a live feed after an outage, and forgot that Kafka's timestamps had bounded its times. Both are older | The snapshot holds the last arrival and that flag |
+
+**Lesson.** Each fact that was left out of the snapshot, or approximated in it, became a bug.
+
+**Cost.** A label grows by about 50 bytes, and by up to 300 during a vote. An offset that an operator or 0.4.0 has set has no history, and neither has a new session of a Java producer, whose `close` ends its votes. Without a history, a vote must span four bursts of a feed instead of two to show its gap.
 
 **Tests.** The tests with restarts in `ConfirmedEventTimeTest`, and on real processes `KafkaImportSealTest`, which does not depend on the machine's speed.

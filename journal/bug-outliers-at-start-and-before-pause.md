@@ -51,3 +51,19 @@ If no n confirmed the jump, A would close no window for as long as the gap lasts
 No stored fact separates them, because the difference lies in events that have not been sent.
 
 **Test.** `ConfirmedEventTimeTest.burstOfOutliersBeforeAPauseMakesNoSuccessorLate`, whose 200 seeds failed.
+
+## Outliers after a valid jump that has waited
+
+Found by an independent model-run test: one valid jump waited for 35 s, then two outliers arrived together, and 100 valid records became late.
+
+**Cause.** The 30 s of arrivals were measured from the vote's first event, but confirmed the median of all its events.
+
+**Fix.** They confirm only the median of the events that are 30 s older than the last. In a dense feed the others then follow within the lateness.
+
+**Test.** `ConfirmedEventTimeTest.outliersDoNotInheritTheWaitOfValidJumps`.
+
+## Open: outliers that advance
+
+The same test sent 25 valid jumps, 30 outliers of one year and 30 of two years, and paused. From 64 events on, that is a slope, which overrides the feed's history.
+Measuring on both sides of the middle [had removed one step](bug-kafka-restart-forgets-event-time.md), but any number of samples is defeated by as many steps, and a feed that has really become sparse looks the same.
+Without the rule, such a feed's last windows stay open. `ConfirmedEventTimeTest.knownBugOutliersThatAdvanceCountAsASparseFeed` shows it.

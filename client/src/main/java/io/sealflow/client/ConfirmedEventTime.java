@@ -83,6 +83,8 @@ public final class ConfirmedEventTime {
     return new EventTimeSnapshot(
         filter.getConfirmedTime(),
         latenessMillis,
+        lastArrivalMillis,
+        areWriteTimesBounds,
         history.hasEarlierSession(),
         history.getEventCount(),
         history.getFirstTimes(),
@@ -96,10 +98,14 @@ public final class ConfirmedEventTime {
     assert history.getEventCount() == 0 : "a snapshot must precede all events";
     if (snapshot.eventCount() > 0) {
       history = new FeedHistory(snapshot);
-      filter = new OutlierFilter(latenessMillis);
+      lastArrivalMillis = snapshot.lastArrivalMillis();
+      areWriteTimesBounds = snapshot.areWriteTimesBounds();
       // A larger lateness may have accepted an outlier, so a smaller one must not advance the seal.
       long reductionMillis = Math.max(0, snapshot.latenessMillis() - latenessMillis);
-      filter.confirmTime(SealMap.subtractLateness(snapshot.confirmedTime(), reductionMillis));
+      long minTime = SealMap.subtractLateness(snapshot.confirmedTime(), reductionMillis);
+      long time = Math.max(minTime, Math.min(filter.getConfirmedTime(), snapshot.confirmedTime()));
+      filter = new OutlierFilter(latenessMillis);
+      filter.confirmTime(time);
     }
     for (long time : snapshot.expandVote()) {
       filter.addTime(time, nowMillis);
@@ -109,16 +115,16 @@ public final class ConfirmedEventTime {
   /** Returns whether the {@link #VOTE_TIMEOUT} has advanced the time. */
   public boolean endExpiredVotes(long nowMillis, BooleanSupplier hasNoWaitingEvents) {
     long initialTime = filter.getConfirmedTime();
-    if (!isVoteExpired(nowMillis)
+    long expiredTime = findExpiredTime(nowMillis);
+    if (expiredTime == SealMap.OPEN
         || filter.getJumpTime() == SealMap.OPEN
         || !hasNoWaitingEvents.getAsBoolean()) {
       return false;
     }
-    long previousTime;
-    do {
-      previousTime = filter.getConfirmedTime();
-      filter.endVote();
-    } while (filter.getConfirmedTime() > previousTime && isVoteExpired(nowMillis));
+    while (expiredTime > filter.getConfirmedTime()) {
+      filter.confirmTime(expiredTime);
+      expiredTime = findExpiredTime(nowMillis);
+    }
     return filter.getConfirmedTime() > initialTime;
   }
 
@@ -140,10 +146,11 @@ public final class ConfirmedEventTime {
     return subtractLateness(filter.getConfirmedTime());
   }
 
-  private boolean isVoteExpired(long nowMillis) {
+  /** Returns the time of the vote that counts by the clock, or {@link SealMap#OPEN}. */
+  private long findExpiredTime(long nowMillis) {
     int voteCount = filter.getVoteCount();
     if (voteCount == 0) {
-      return false;
+      return SealMap.OPEN;
     }
     long timeoutMillis = VOTE_TIMEOUT.toMillis() / voteCount;
     long elapsedMillis = nowMillis - filter.getVoteStartMillis();
@@ -151,8 +158,9 @@ public final class ConfirmedEventTime {
     // A pause before the jump explains it only if events keep arriving after it.
     long pauseMillis = arrivalMillis >= timeoutMillis ? pauseBeforeVoteMillis : 0;
     return elapsedMillis >= timeoutMillis
-        && (arrivalMillis >= VOTE_TIMEOUT.toMillis()
-            || history.isJumpPlausible(filter, pauseMillis + elapsedMillis));
+            && history.isJumpPlausible(filter, pauseMillis + elapsedMillis)
+        ? filter.findVotedTime()
+        : filter.findLastingTime(VOTE_TIMEOUT.toMillis());
   }
 
   private void handleClockChange(long nowMillis) {

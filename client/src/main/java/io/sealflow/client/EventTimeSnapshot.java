@@ -11,6 +11,8 @@ import java.util.stream.Stream;
  *
  * @param confirmedTime the highest time that counts
  * @param latenessMillis the lateness within which that time needed no vote
+ * @param lastArrivalMillis when the last event arrived, by the clock
+ * @param areWriteTimesBounds whether that event had happened before it was written
  * @param hasEarlierSession whether an unknown number of events preceded the counted ones
  * @param eventCount the events of the {@link FeedHistory}, which is unknown if this is 0
  * @param firstTimes the times of the first of those events
@@ -21,6 +23,8 @@ import java.util.stream.Stream;
 public record EventTimeSnapshot(
     long confirmedTime,
     long latenessMillis,
+    long lastArrivalMillis,
+    boolean areWriteTimesBounds,
     boolean hasEarlierSession,
     long eventCount,
     List<Long> firstTimes,
@@ -28,14 +32,15 @@ public record EventTimeSnapshot(
     long voteGapMillis,
     List<Long> voteTimes) {
   public static final EventTimeSnapshot NONE =
-      new EventTimeSnapshot(SealMap.OPEN, 0, false, 0, List.of(), 0, 0, List.of());
+      new EventTimeSnapshot(SealMap.OPEN, 0, 0, false, false, 0, List.of(), 0, 0, List.of());
 
   private static final int RADIX = Character.MAX_RADIX;
-  private static final int HEADER_NUMBER_COUNT = 5;
+  private static final int HEADER_NUMBER_COUNT = 7;
 
   /** Returns a snapshot that knows only the unconfirmed time of the last event. */
   public static EventTimeSnapshot ofJump(long time) {
-    return new EventTimeSnapshot(SealMap.OPEN, 0, false, 0, List.of(), 1, 0, List.of(time));
+    return new EventTimeSnapshot(
+        SealMap.OPEN, 0, 0, false, false, 0, List.of(), 1, 0, List.of(time));
   }
 
   /** Returns the inverse of {@link #formatText}. */
@@ -48,6 +53,8 @@ public record EventTimeSnapshot(
     return new EventTimeSnapshot(
         times.get(0),
         numbers[4],
+        numbers[5],
+        numbers[6] != 0,
         numbers[0] != 0,
         numbers[1],
         times.subList(1, voteIndex),
@@ -61,7 +68,12 @@ public record EventTimeSnapshot(
     long[] numbers =
         Stream.of(
                 List.of(hasEarlierSession ? 1L : 0L, eventCount, (long) voteCount),
-                List.of(voteGapMillis, latenessMillis, confirmedTime),
+                List.of(
+                    voteGapMillis,
+                    latenessMillis,
+                    lastArrivalMillis,
+                    areWriteTimesBounds ? 1L : 0L,
+                    confirmedTime),
                 firstTimes,
                 voteTimes)
             .flatMap(List::stream)

@@ -77,12 +77,16 @@ final class FeedHistory {
     return jumpMillis <= elapsedMillis + MAX_GAP_FACTOR * gapMillis * voteCount;
   }
 
-  /** Returns the gap that the original times of the vote of {@code filter} show, or 0. */
+  /** Returns the average of the gaps that the restored and the later events of a vote show. */
   double computeVoteGapMillis(OutlierFilter filter) {
-    int sampleCount = (int) Math.min(filter.getVoteCount(), eventCount - restoredEventCount);
-    return Math.max(
-        sampleCount < filter.getVoteCount() ? restoredVoteGapMillis : 0,
-        sampleCount < MIN_GAP_SAMPLE_COUNT ? 0 : filter.computeVoteGapMillis(sampleCount));
+    int voteCount = filter.getVoteCount();
+    int sampleCount = (int) Math.min(voteCount, eventCount - restoredEventCount);
+    double sampleGapMillis =
+        sampleCount < MIN_GAP_SAMPLE_COUNT
+            ? 0
+            : Math.max(0, filter.computeVoteGapMillis(sampleCount));
+    return (restoredVoteGapMillis * (voteCount - sampleCount) + sampleGapMillis * sampleCount)
+        / Math.max(1, voteCount);
   }
 
   /** The first {@code earlierCount} events have led to {@code confirmedTime}. */

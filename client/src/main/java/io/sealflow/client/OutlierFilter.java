@@ -34,7 +34,7 @@ public final class OutlierFilter {
   public void addTime(long time, long nowMillis) {
     addVote(time, nowMillis);
     if (voteCount == MAX_VOTE_COUNT) {
-      confirmTime(findMedianTime());
+      confirmTime(findMedianTime(voteCount));
     }
   }
 
@@ -63,7 +63,19 @@ public final class OutlierFilter {
    * a vote in progress.
    */
   long findVotedTime() {
-    return Math.min(findMedianTime(), times[voteCount - 1]);
+    return Math.min(findMedianTime(voteCount), times[voteCount - 1]);
+  }
+
+  /**
+   * Returns the median of the events that arrived at least {@code durationMillis} before the last,
+   * but at most {@link #findVotedTime}. Returns {@link SealMap#OPEN} if there are none.
+   */
+  long findLastingTime(long durationMillis) {
+    int count = 0;
+    while (count < voteCount && getLastVoteMillis() - arrivalMillis[count] >= durationMillis) {
+      count++;
+    }
+    return count == 0 ? SealMap.OPEN : Math.min(findMedianTime(count), findVotedTime());
   }
 
   /**
@@ -137,8 +149,8 @@ public final class OutlierFilter {
     arrivalMillis[voteCount++] = nowMillis;
   }
 
-  private long findMedianTime() {
-    return sortTimes(0, voteCount)[(voteCount - 1) / 2];
+  private long findMedianTime(int count) {
+    return sortTimes(0, count)[(count - 1) / 2];
   }
 
   private long[] sortTimes(int startIndex, int count) {

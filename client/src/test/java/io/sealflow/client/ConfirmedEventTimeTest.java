@@ -1,6 +1,7 @@
 package io.sealflow.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealflow.api.Field;
 import io.sealflow.api.FieldType;
@@ -298,6 +299,95 @@ class ConfirmedEventTimeTest {
     assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
   }
 
+  @Test
+  void loweredLatenessContinuesAtTheSeal() {
+    long lastTime = addOrderedEvents(10_000, 100);
+    restartProducer(24 * HOUR_MILLIS);
+    restartProducer(LATENESS_MILLIS);
+
+    IntStream.rangeClosed(1, 300).forEach(index -> addEvent(lastTime + 1_000L * index));
+    pauseFor(1_000);
+
+    assertThat(sealedTime).isEqualTo(lastTime + 300_000 - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gapOnOneSideOfARestartExplainsOnlyItsOwnEvents(boolean isSparsePartFirst) {
+    long lastTime = addOrderedEvents(10_000, 100);
+    for (boolean isSparse : List.of(isSparsePartFirst, !isSparsePartFirst)) {
+      restartProducer(LATENESS_MILLIS);
+      for (int index = 0; index < (isSparse ? 70 : 900); index++) {
+        addEvent(lastTime + 24 * HOUR_MILLIS + (isSparse ? 30_000L * index : 0));
+      }
+    }
+
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isEqualTo(lastTime - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10, 500})
+  void outliersDoNotInheritTheWaitOfValidJumps(int jumpCount) {
+    long jumpTime = addOrderedEvents(10_000, 100) + HOUR_MILLIS;
+    IntStream.range(0, jumpCount).forEach(unused -> addEvent(jumpTime));
+    pauseFor(35_000);
+    IntStream.rangeClosed(0, jumpCount).forEach(unused -> addEvent(jumpTime + 100 * HOUR_MILLIS));
+
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isEqualTo(jumpTime - LATENESS_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void currentTimesAfterARestartCountEarlyOnlyIfTheFeedWasLive(boolean isLive) {
+    if (isLive) {
+      nowMillis = START_MILLIS + 1_000;
+    }
+    long lastTime = addOrderedEvents(10_000, 20);
+    pauseFor(HOUR_MILLIS);
+    restartProducer(LATENESS_MILLIS);
+    long firstTime = nowMillis;
+
+    for (int index = 0; index < 40; index++) {
+      addEvent(nowMillis);
+      pauseFor(250);
+    }
+
+    assertThat(sealedTime).isEqualTo((isLive ? firstTime + 39 * 250 : lastTime) - LATENESS_MILLIS);
+  }
+
+  @Test
+  void writeTimesStillBoundJumpsAfterARestart() {
+    IntStream.range(0, 100).forEach(index -> addEvent(START_MILLIS + index, START_MILLIS + 100));
+    restartProducer(LATENESS_MILLIS);
+    for (int index = 0; index < OutlierFilter.MAX_VOTE_COUNT; index++) {
+      addEvent(START_MILLIS + HOUR_MILLIS, START_MILLIS + 200);
+    }
+
+    pauseFor(60_000);
+
+    assertThat(sealedTime).isEqualTo(START_MILLIS + 99 - LATENESS_MILLIS);
+  }
+
+  @Test
+  void knownBugOutliersThatAdvanceCountAsASparseFeed() {
+    nowMillis += 100_000 * HOUR_MILLIS;
+    long lastTime = addOrderedEvents(3_000, 60_000);
+    pauseFor(60_000);
+    for (int index = 0; index < 90; index++) {
+      addEvent(lastTime + 60_000 + index / 30 * 10_000 * HOUR_MILLIS);
+    }
+
+    pauseFor(60_000);
+
+    assertThatThrownBy(() -> assertThat(sealedTime).isLessThan(lastTime + 60_000))
+        .as("The bug is fixed: require this, and remove its known issue from the README")
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** The cluster keeps the seal rounded down to a window, and the snapshot is stored as text. */
   private void restartProducer(long latenessMillis) {
     sealedTime = Math.max(sealedTime, eventTime.computeSealTime(nowMillis));
@@ -324,14 +414,14 @@ class ConfirmedEventTimeTest {
   }
 
   private void addEvent(long time) {
+    addEvent(time, ConfirmedEventTime.NO_WRITE_TIME);
+  }
+
+  private void addEvent(long time, long writeTime) {
     BatchBuilder builder = new BatchBuilder(SCHEMA);
     builder.addRow(List.of(time));
     eventTime.addSavedTimes(
-        builder.build().getColumn(0),
-        1,
-        List.of(),
-        row -> ConfirmedEventTime.NO_WRITE_TIME,
-        nowMillis);
+        builder.build().getColumn(0), 1, List.of(), row -> writeTime, nowMillis);
   }
 
   /** Seals as the timer of a producer does. */
