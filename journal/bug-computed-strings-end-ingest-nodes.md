@@ -20,4 +20,6 @@ On real processes with a backlog, two of three ingest nodes ran out of 1 GiB. Su
 
 **Open.** Entries that were saved before a replacement added the map, and those of a producer that was open then or is of 0.4.0, are not limited. Nor is growth that depends on the events' own strings. Both matter only for strings that a worker reads.
 
+Nor does `EntryRowLimit` count the text of errors, which quotes a lookup value once for each failing row (`error-rows-end-ingest-nodes`, found by an independent model-run test). Counting it would shrink the entries of pipelines in which nothing fails, and was not tried.
+
 **Tests.** `EntryRowLimitTest`, `LargeEventTest.producerLimitsItsEntriesByTheComputedStrings` and `SpanCacheTest.oversizedSpansAreReadAgainWithFewerEntries`.
