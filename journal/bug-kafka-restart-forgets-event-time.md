@@ -49,4 +49,6 @@ A second independent test of those repairs found more:
 
 **Cost.** A label grows by about 50 bytes, and by up to 300 during a vote. An offset that an operator or 0.4.0 has set has no history, and neither has a new session of a Java producer, whose `close` ends its votes. Without a history, a vote must span four bursts of a feed instead of two to show its gap.
 
+A restarted import also shares the weakness of a running one: after 58 s without records, the clock explained 20 outliers that were 55 s ahead. The snapshot still lacks the pause before a vote and the time since which a feed is live, which only end votes earlier.
+
 **Tests.** The tests with restarts in `ConfirmedEventTimeTest`, and on real processes `KafkaImportSealTest`, which does not depend on the machine's speed.

@@ -60,6 +60,8 @@ Found by an independent model-run test: one valid jump waited for 35 s, then two
 
 **Fix.** They confirm only the median of the events that are 30 s older than the last. In a dense feed the others then follow within the lateness.
 
+**Cost.** A slow, sparse replay that pauses after an unusual gap can leave more windows open: 31 instead of 21 in an independent test, and 45 instead of 55 at three times its rate.
+
 **Test.** `ConfirmedEventTimeTest.outliersDoNotInheritTheWaitOfValidJumps`.
 
 ## Open: outliers that advance
