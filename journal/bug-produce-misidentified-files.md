@@ -15,7 +15,7 @@ A new input identifies a file by its contents and its path, through the catalog.
 ## Failed attempt
 
 At first each part reserved the file at its own path, so a header-only part took a rotated log from a longer part, and the resumption failed. The longest parts now choose first, and a header-only part needs no file.
-Two line breaks also counted as a matching record, although a `sep=` line or a quoted cell may hold one. An independent model-run test found both.
+Two line breaks also counted as a matching record, although a `sep=` line or a quoted cell may hold one. A regular expression for quotes then took `24" monitor` for an open cell, and refused a rotated log; the real parser now decides. An independent model-run test found all three.
 
 ## Rejected
 

@@ -247,7 +247,9 @@ final class ProduceCommand implements Callable<Integer> {
         || Objects.equals(interrupted.fingerprint(), selector.selectAll().fingerprint())) {
       return false;
     }
-    InputSelection selection = selector.findLinesOf(interrupted, numbering);
+    InputSelection selection =
+        selector.findLinesOf(
+            interrupted, numbering, RecordInput.getInputSchema(producer.getSource(), true, true));
     if (selection != null) {
       spec.commandLine().getErr().println("Finishing the interrupted input first.");
     }

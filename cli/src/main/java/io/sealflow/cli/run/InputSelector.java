@@ -111,8 +111,8 @@ public final class InputSelector {
    * Returns the lines of {@code interrupted}, or null unless these files contain them all. They may
    * have grown or been renamed since.
    */
-  public @Nullable InputSelection findLinesOf(Input interrupted, InputNumbering numbering)
-      throws IOException {
+  public @Nullable InputSelection findLinesOf(
+      Input interrupted, InputNumbering numbering, InputSchema schema) throws IOException {
     if (interrupted.getParts().isEmpty()) {
       return null;
     }
@@ -120,7 +120,9 @@ public final class InputSelector {
         new FileMatcher(numbering.getCatalog(), interrupted.firstSequence(), files);
     List<Part> parts =
         PartFinder.findParts(
-            interrupted, files, new PartFinder(numbering, interrupted, matcher, files)::mayBePart);
+            interrupted,
+            files,
+            new PartFinder(numbering, interrupted, matcher, files, schema)::mayBePart);
     if (parts == null) {
       return null;
     }

@@ -21,18 +21,34 @@ final class LastRecordFinder {
     }
     LongSummaryStatistics startLines = new LongSummaryStatistics();
     try {
-      RecordInput.readRecords(
-          new VerifiedFileStream(prefix, true),
-          schema,
-          rows -> {
-            Arrays.stream(rows.lines()).forEach(startLines);
-            rows.rejections().forEach(rejection -> startLines.accept(rejection.line()));
-          });
+      collectStartLines(prefix, schema, startLines);
     } catch (InputFormatException _) {
       // Sending the file reports this failure, and saves no record that follows it.
       return lineBreakCount;
     }
     return startLines.getCount() == 0 ? lineBreakCount : startLines.getMax() - 1;
+  }
+
+  /** Returns whether {@code prefix} has a record that appended bytes cannot continue. */
+  static boolean hasCompleteRecord(FileSummary prefix, InputSchema schema) throws IOException {
+    LongSummaryStatistics startLines = new LongSummaryStatistics();
+    try {
+      collectStartLines(prefix, schema, startLines);
+    } catch (InputFormatException _) {
+      return startLines.getCount() > 0;
+    }
+    return startLines.getCount() > (prefix.getContents().endsWithLineBreak() ? 0 : 1);
+  }
+
+  private static void collectStartLines(
+      FileSummary prefix, InputSchema schema, LongSummaryStatistics startLines) throws IOException {
+    RecordInput.readRecords(
+        new VerifiedFileStream(prefix, true),
+        schema,
+        rows -> {
+          Arrays.stream(rows.lines()).forEach(startLines);
+          rows.rejections().forEach(rejection -> startLines.accept(rejection.line()));
+        });
   }
 
   private static boolean hasQuoteInLastLine(FileSummary prefix) throws IOException {

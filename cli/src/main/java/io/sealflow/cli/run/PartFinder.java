@@ -3,6 +3,7 @@ package io.sealflow.cli.run;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.sealflow.cli.run.InputSelection.Part;
+import io.sealflow.model.text.InputSchema;
 import io.sealflow.protocol.metadata.KnownFiles.Contents;
 import io.sealflow.protocol.metadata.ProducerInputs.FilePart;
 import io.sealflow.protocol.metadata.ProducerInputs.Input;
@@ -38,6 +39,7 @@ final class PartFinder {
 
   private final FileCatalog catalog;
   private final FileMatcher matcher;
+  private final InputSchema schema;
   private final Map<Object, Long> sizesByFileKey = new HashMap<>();
   private final Map<Object, Long> sentSizesByFileKey = new HashMap<>();
 
@@ -45,7 +47,12 @@ final class PartFinder {
   private final Set<Long> abandonedPathHashes = new HashSet<>();
 
   PartFinder(
-      InputNumbering numbering, Input interrupted, FileMatcher matcher, List<FileSummary> files) {
+      InputNumbering numbering,
+      Input interrupted,
+      FileMatcher matcher,
+      List<FileSummary> files,
+      InputSchema schema) {
+    this.schema = schema;
     catalog = numbering.getCatalog();
     this.matcher = matcher;
     for (FileSummary file : files) {
@@ -144,16 +151,6 @@ final class PartFinder {
         && !text.contains("{");
   }
 
-  /** Returns whether a CSV parser would find two complete records, a header included. */
-  private static boolean hasRecordAfterHeader(FileSummary prefix) throws IOException {
-    String unquoted = readStart(prefix).replaceAll("\"[^\"]*\"?", "x");
-    return (unquoted + "x")
-            .lines()
-            .filter(line -> !line.isBlank() && !line.contains("sep="))
-            .count()
-        > 2;
-  }
-
   private static String readStart(FileSummary prefix) throws IOException {
     try (InputStream input = Files.newInputStream(prefix.path())) {
       return new String(
@@ -175,6 +172,6 @@ final class PartFinder {
     return !mayHaveSavedLines
         || prefix.getPathHash() == part.pathHash()
         || sizesByFileKey.getOrDefault(prefix.fileKey(), 0L) == prefix.size()
-        || hasRecordAfterHeader(prefix);
+        || LastRecordFinder.hasCompleteRecord(prefix, schema);
   }
 }

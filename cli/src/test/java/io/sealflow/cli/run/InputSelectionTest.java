@@ -323,6 +323,24 @@ class InputSelectionTest {
         .isEqualTo(rotated);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,text\n1,24\" monitor\n2,x\n",
+        "id,text\n1,24\" monitor\n2,\"x",
+        "id,text\n1,sep=\n",
+        "{\"id\": 1, \"text\": \"\\\"\"}\n{\"id\": 2}\n"
+      })
+  void partWithACompleteRecordIsFoundAfterItHasOverwrittenAKnownFile(String text)
+      throws IOException {
+    Path rotated = writeFile("log.1", "0\n");
+    sendFiles(rotated);
+    sendInterruptedFiles(1, writeFile("log", text));
+    Files.move(writeFile("log", text + "3\n"), rotated, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(findInterruptedLines()).isNotNull();
+  }
+
   @Test
   void fileOfAnAbandonedInputIsRefusedUnderAnyName() throws IOException {
     Path file = writeFile("a", "1\n2\n");
@@ -448,7 +466,7 @@ class InputSelectionTest {
   private InputSelection findInterruptedLines() throws IOException {
     InputNumbering numbering = createNumbering();
     return new InputSelector(InputFiles.listFiles(directory))
-        .findLinesOf(numbering.findResumableInput(), numbering);
+        .findLinesOf(numbering.findResumableInput(), numbering, SCHEMA);
   }
 
   private void sendInterruptedFiles(int lineCount, Path... files) throws IOException {
@@ -468,7 +486,8 @@ class InputSelectionTest {
       numbering.acceptUnknownFiles();
     }
     Input interrupted = firstSequence == null ? numbering.findResumableInput() : null;
-    InputSelection rest = interrupted == null ? null : selector.findLinesOf(interrupted, numbering);
+    InputSelection rest =
+        interrupted == null ? null : selector.findLinesOf(interrupted, numbering, SCHEMA);
     if (rest == null || sendSelection(numbering, rest, interrupted.firstSequence(), maxLineCount)) {
       long sequence =
           firstSequence != null
