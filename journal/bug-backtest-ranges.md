@@ -38,3 +38,5 @@ With another time zone database, the deployed pipeline got other local windows. 
 It now takes the archived rules of each zone, and the archived jars if only their zone rules differ. This costs one more planning if the rules differ.
 
 Tests: `BacktestTest.usesTheDeployedRulesOfATimeZone` and `BacktestSkipTest.skipsApplyIfOnlyTheZoneRulesOfTheJarsDiffer`.
+
+**Open.** An independent model-run test showed that the file is first analyzed with the local rules. If only those have clock changes, the backtest refuses a deployed duration over days with `UNEVEN_WINDOW`. No fix was attempted (`BacktestTest.knownBugLocalZoneRulesRefuseTheDeployedPipeline`).

@@ -195,6 +195,24 @@ class BacktestTest {
     assertThat(readSorted("counts")).containsExactly("{\"day\":\"2025-12-31T23:00:00Z\",\"n\":2}");
   }
 
+  @Test
+  void knownBugLocalZoneRulesRefuseTheDeployedPipeline() throws IOException {
+    String pipeline =
+        TWO_TIMES
+            .formatted("day")
+            .replace("Asia/Tokyo", "Europe/Berlin")
+            .replace(
+                "input: events, by: [day]",
+                "input: events, by: [time], rolling: {time: day, size: 7d}");
+    var withoutClockChanges = new StoredZone("Europe/Berlin", "3600");
+    var files = new PipelineFiles("pipeline.yaml", pipeline, Map.of(), RuleVersion.V5);
+    writeTwoTimes(
+        Bundles.create(files.addZones(List.of(withoutClockChanges)), List.of(), Map.of()));
+
+    // Once this is fixed, the backtest must succeed.
+    checkFailure(runBacktest(pipeline), "UNEVEN_WINDOW");
+  }
+
   /** Archives an ended source with two events of one day. */
   private void writeTwoTimes(Bundle bundle) {
     var builder = new ArchiveBuilder(store, bundle);
