@@ -16,6 +16,7 @@ A new input identifies a file by its contents and its path, through the catalog.
 
 At first each part reserved the file at its own path, so a header-only part took a rotated log from a longer part, and the resumption failed. The longest parts now choose first, and a header-only part needs no file.
 Two line breaks also counted as a matching record, although a `sep=` line or a quoted cell may hold one. A regular expression for quotes then took `24" monitor` for an open cell, and refused a rotated log; the real parser now decides. An independent model-run test found all three.
+A later one found that the parser passes no record of a short file that ends within a UTF-8 sequence, and that a rejected row of units, which all files shared, let an edited file be saved twice. Only well-formed records before the last line break count now (`LastRecordFinderTest`).
 
 ## Rejected
 
@@ -30,6 +31,8 @@ Two line breaks also counted as a matching record, although a `sep=` line or a q
 The catalog no longer has the skipped lines of a complete input. If `--first-sequence` repeats one with a changed file, only the lines after them are compared.
 
 **Still open,** not attempted: an interrupted input whose file was corrected stays in the history after `--first-sequence` has finished it, so the next new file at its path is refused (`system-tests/known-bugs/corrected-input-blocks-rotated-log`).
+
+A log that is interrupted within its first record and then rotated over a known file is refused, although 0.4.0 resumed it (`rotated-fragment-is-not-resumed`). The same rule prevents the duplicates, so it stays.
 
 ## Tests
 

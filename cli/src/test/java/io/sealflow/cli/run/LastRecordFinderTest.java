@@ -1,5 +1,6 @@
 package io.sealflow.cli.run;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealflow.api.Field;
@@ -42,5 +43,27 @@ class LastRecordFinderTest {
       assertThat(LastRecordFinder.countEarlierLines(FileSummary.summarizeFile(file), SCHEMA))
           .isEqualTo(expectedCount);
     }
+  }
+
+  /** A slash stands for a line break, and a percent sign for the first byte of two in UTF-8. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text,count/x,1/%             | true
+          text,count/x,1/,             | true
+          text,count/x,1/"a/b          | true
+          text,count/x,1               | false
+          text,count/string,number/"a  | false
+          {"text":"x","count":1}/{"te  | true
+          """)
+  void onlyAWellFormedRecordWithItsLineBreakIsComplete(String text, boolean isExpected)
+      throws IOException {
+    byte[] bytes = text.replace('/', '\n').replace('%', (char) 0xc3).getBytes(ISO_8859_1);
+    Path file = Files.write(directory.resolve("input"), bytes);
+
+    assertThat(LastRecordFinder.hasCompleteRecord(FileSummary.summarizeFile(file), SCHEMA))
+        .isEqualTo(isExpected);
   }
 }
